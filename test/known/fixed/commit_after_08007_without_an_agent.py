@@ -19,9 +19,10 @@ WRITE = "INSERT INTO t SELECT id FROM gate FOR SHARE"
 def steps(db):
     db.setup("CREATE TABLE gate AS SELECT 1 AS id", "CREATE TABLE t (id int)", "GRANT ALL ON gate, t TO PUBLIC",
              f"CREATE PROCEDURE store() LANGUAGE plpgsql AS $$ BEGIN {WRITE}; COMMIT; END $$")
-    caller, holder, server, agent = db.role("caller"), db.server(), db.server(), [db.nodes[db.primary()]["agent_pid"]]
+    caller, agent = db.role("caller"), [db.nodes[db.primary()]["agent_pid"]]
     requests = [request for sql in ["CALL store()", WRITE] for request in [query(sql), parse(sql) + bind() + execute() + SYNC]]
     for worker_dies in [False, True]:
+        holder, server = db.server(), db.server()
         holder.execute("BEGIN; SELECT FROM gate FOR UPDATE")
         clients = []
         for request in requests:
@@ -35,9 +36,9 @@ def steps(db):
             assert failed(got := client.reply()) and got.code == "08007", f"a write got {got!r}"
         assert within(30, lambda: value(server, WAITERS) == 0), "backends run on after their 08007"
         holder.execute("ROLLBACK")
-        db.thaw(agent)
-        wait_for(lambda: db.once("DELETE FROM t WHERE false RETURNING 1") is None, "the agent did not return")
         assert value(server, "SELECT count(*) FROM t") == 0, "a write has committed after its 08007"
+        db.thaw(agent)
+        wait_for(lambda: db.once("UPDATE gate SET id = 1 RETURNING id") == 1, "the agent did not return")
 
 
 case(steps, replicas=0)
