@@ -326,7 +326,7 @@ func (s *Session) executed(e *expect) {
 		s.discardAll()
 	case effects.DiscardSequences:
 		s.forgetSequences()
-		w.delta.Advanced = nil
+		w.delta.Advanced, w.forgotDraws = nil, true
 	}
 }
 

@@ -64,6 +64,7 @@ var fates = []struct {
 	// The transaction. A successor never replays one: it runs one again only if the client has seen none of it.
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
+	{summedUp, "txn: forgotDraws", "forgotDraws"},
 	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused; routing: read; quarantine: released; draws: rowsSince", "doubt marked proven uncovered locking replied"},
 	{summedUp, "schemaChange: changes untold besideWrites asked announcement publishing; draws: setsBack justSet", "debts"},

@@ -33,6 +33,9 @@ type progress struct {
 	lost                 *wire.Error // these three are as in work
 	untold, failedBefore bool
 
+	forgotDraws bool // those of earlier transactions
+	goesOn      bool // live is in a Query that has more statements
+
 	ran       bool // a backend has been sent some of the transaction
 	acted     bool
 	unmarked  bool
@@ -83,7 +86,7 @@ type place struct {
 func (p *progress) append(dst []byte) []byte {
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
 		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched,
-		p.onlyOutside, p.sentWhole, len(p.computed) > 0)
+		p.onlyOutside, p.sentWhole, len(p.computed) > 0, p.forgotDraws, p.goesOn)
 	if dst = appendError(dst, p.doom); !p.active {
 		return appendTime(dst, p.idleSince)
 	}
@@ -131,7 +134,7 @@ func (p *progress) read(r *checkpoint.Reader) {
 	var computes bool
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
 		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched,
-		&p.onlyOutside, &p.sentWhole, &computes)
+		&p.onlyOutside, &p.sentWhole, &computes, &p.forgotDraws, &p.goesOn)
 	if p.doom = readError(r); p.active {
 		p.readWork(r)
 	}

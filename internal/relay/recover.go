@@ -246,7 +246,7 @@ func (s *Session) decide(killed *wire.Error) {
 	lost := cmp.Or(killed, s.lostState())
 	action, failure := findings{
 		replyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(),
-		cancelled:  w.cancelled(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
+		cancelled:  w.cancelled(), goesOn: w.requestGoesOn(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
 	}.rule(c)
 	s.abandon()
 	s.doom = cmp.Or(lost, s.doom)

@@ -138,7 +138,9 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if s.startKeeping(); s.kept != nil {
 		s.kept.heir, s.kept.idleSince = h, r.onOwnClock(h.idleSince)
 	}
-	s.statements.Redo(in.untold)
+	if s.statements.Redo(in.untold); h.forgotDraws {
+		s.sequences = nil
+	}
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
 	s.goTo(&h.live, len(in.input), &h.times)
 	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay
@@ -241,7 +243,7 @@ func (s *Session) carryOn(h *heir) {
 	if h.crashes >= maxCrashes {
 		h.refusal = errCrashes
 	}
-	found := findings{replyKnown: h.replied, bar: h.barToRestart()}
+	found := findings{replyKnown: h.replied, goesOn: h.goesOn || w.requestGoesOn(), bar: h.barToRestart()}
 	if h.ran {
 		found.lost, found.cancelled, found.attempts = s.doom, h.cancelled || w.cancelled(), int(h.reruns)-1
 	}

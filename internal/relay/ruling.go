@@ -12,6 +12,7 @@ import (
 type findings struct {
 	replyKnown bool
 	cancelled  bool
+	goesOn     bool        // its request has more statements, which an error skips
 	attempts   int         // to run it again, so far
 	lost       *wire.Error // names session state that is gone
 	bar        *wire.Error // says why it cannot run again
@@ -22,6 +23,8 @@ func (f findings) rule(c *replay.Commit) (action replay.Action, failure *wire.Er
 	action = c.Decide(replay.Facts{ReplyKnown: f.replyKnown, StateLost: f.lost != nil, Barred: f.bar != nil, Attempts: f.attempts})
 	switch {
 	case action == replay.Acknowledge:
+	case action == replay.ReportNoReply && f.goesOn:
+		failure = errPartlyDone(errReplyLost)
 	case action == replay.ReportNoReply:
 		failure = errReplyLost
 	case action == replay.ReportUnknown && (c.Covered() || c.Token != 0 && c.Phase() == replay.Unknown):
@@ -36,4 +39,17 @@ func (f findings) rule(c *replay.Commit) (action replay.Action, failure *wire.Er
 		failure = cmp.Or(f.bar, errNotReplayed(replay.TooManyAttempts))
 	}
 	return action, failure
+}
+
+// requestGoesOn is for a frozen attempt. A request whose Sync has yet to come may.
+func (w *work) requestGoesOn() bool {
+	if w.live.script.active {
+		return w.live.script.unfinished()
+	}
+	for msg := range wire.Messages(w.journal.In[min(w.live.pos, len(w.journal.In)):]) {
+		if kind := msg[0]; kind == wire.Sync || kind == wire.Execute || kind == wire.Query || kind == wire.FunctionCall {
+			return kind != wire.Sync
+		}
+	}
+	return true
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,4 +105,63 @@ func TestAClientGetsBackTheIdleTimeThatAHoldHasUsed(t *testing.T) {
 		w.wait(time.Second)
 		w.want("after "+idle.String(), strings.Contains(c.link.answers(), want), true)
 	}
+}
+
+func TestARequestIsCalledCommittedOnlyIfAllOfItRan(t *testing.T) {
+	const block = "begin;" + insertRow + ";commit;"
+	pieces := slices.Concat(extendedRun("begin"), extendedRun(insertRow), extendedRun("commit"))
+	for _, workerDies := range []bool{false, true} {
+		for i, test := range []struct {
+			request []byte
+			whole   bool
+		}{
+			{simpleQuery(insertRow), true}, {runs(insertRow), true}, {simpleQuery(block), true}, {slices.Concat(pieces, syncMessage), true},
+			{simpleQuery(block + lockRow), false}, {slices.Concat(pieces, runs(lockRow)), false},
+		} {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient().keep()
+			c.s.Receive(test.request)
+			w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
+			c.s.w.defersNotices = true
+			c.checkpoint()
+			server := w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.backend == c.s.backend })]
+			c.s.backend.link.Pause()
+			w.playUntil(func() bool { return len(w.rows) > 0 })
+			if workerDies {
+				c.inherit()
+			} else {
+				w.cut(server)
+			}
+			w.wait(time.Second)
+			want := map[bool]string{true: "It did commit", false: "the rest of it took no effect"}[test.whole]
+			if !strings.Contains(string(c.link.out), want) {
+				t.Errorf("request %d (the worker dies: %t) got %q", i, workerDies, c.link.out)
+			}
+		}
+	}
+}
+
+func TestACommitWaitsToHearWhatFreeTextHasSet(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.want("the write", c.answer(), "")
+	link := c.s.backend.link
+	c.s.w.doubts.unnamed, c.s.w.doubts.unnamedUnread = speltSettings, true
+	link.Pause()
+	c.s.Receive(slices.Concat(extendedRun(insertRow), runs("commit")))
+	w.wait(time.Second)
+	w.want("the commit is sent before the answers have come", c.s.w.commit.Ending(), false)
+	link.Resume()
+	w.want("the commit", c.answer(), "")
+}
+
+func TestASuccessorKnowsThatSequencesWereDiscarded(t *testing.T) {
+	const sequence = 1234
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	c.s.sequences.Set(sequence, "1")
+	c.checkpoint()
+	w.want("the block", c.query("begin;"+insertRow)+c.query("discard sequences"), "")
+	c.checkpoint()
+	c.inherit()
+	w.want("it has the old value", c.s.sequences.Has(sequence), false)
 }

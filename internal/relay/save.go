@@ -283,7 +283,7 @@ func (s *Session) noteProgress(p *progress) {
 	}
 	p.active, p.cut, p.lost, p.untold, p.failedBefore = true, p.cut || w.oversized != nil, w.lost, w.untold, w.failedBefore
 	p.ran, p.acted, p.unmarked, p.cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
-	p.sentWhole, p.computed = w.sentWhole, w.doubts.starts
+	p.sentWhole, p.computed, p.forgotDraws = w.sentWhole, w.doubts.starts, w.forgotDraws
 	s.noteTimes(&p.times)
 	for _, name := range w.delta.Made {
 		if fate := w.delta.Fate(name); fate == session.Proven || fate == session.Unnoted {
@@ -308,7 +308,7 @@ func (s *Session) noteProgress(p *progress) {
 	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets()); p.restarts {
 		p.restarts = w.notePlace(&p.start, start, true)
 	}
-	if !w.notePlace(&p.live, live, !p.owed && !p.restarts) {
+	if p.goesOn = live.script.unfinished(); !w.notePlace(&p.live, live, !p.owed && !p.restarts) {
 		p.owed = true // the script is cut short by an error
 	}
 	if w.started {
