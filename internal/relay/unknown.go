@@ -216,7 +216,7 @@ func (s *Session) knowsWhatItMade() bool {
 		s.flush()
 	}
 	k.fresh, k.unnamedUnread = nil, false
-	return k.unnamed == noSettings || s.caughtUp() // or a recovery would not know that the commit changes a setting
+	return true
 }
 
 // unknownReads returns the unknown settings that statements read so that they could tell NULL from empty.
