@@ -25,9 +25,8 @@ func runAsFirstProcess() int {
 	}
 	// A proxy's processes replace each other, so it lasts until the last has gone.
 	isProxy := os.Args[1] == "proxy"
-	ended := make(chan struct{})
-	go passSignals(signals, cmd.Process, isProxy, ended)
-	for first, last := cmd.Process.Pid, 0; ; {
+	go passSignals(signals, cmd.Process, isProxy)
+	for last := 0; ; {
 		var status syscall.WaitStatus
 		pid, err := syscall.Wait4(-1, &status, 0, nil)
 		if errors.Is(err, syscall.EINTR) {
@@ -38,34 +37,36 @@ func runAsFirstProcess() int {
 		if last = status.ExitStatus(); status.Signaled() {
 			last = 128 + int(status.Signal())
 		}
-		if pid == first && !isProxy {
+		if pid == cmd.Process.Pid && !isProxy {
 			return last
-		} else if pid == first {
-			first = 0
-			close(ended)
 		}
 	}
 }
 
-// passSignals repeats a request to stop once a proxy's keeper has ended, since that may have died before it acted.
-func passSignals(signals <-chan os.Signal, child *os.Process, isProxy bool, ended <-chan struct{}) {
-	var stop os.Signal
-	toStandIn := func(s os.Signal) {
-		for s != nil && isProxy && !keeper.SignalStandIn(s.(syscall.Signal)) {
-			time.Sleep(50 * time.Millisecond) // the worker is starting one
+// passSignals repeats a request to stop whenever the keeper that took it has gone, since that may have died before it acted.
+func passSignals(signals <-chan os.Signal, to *os.Process, isProxy bool) {
+	const pause = 50 * time.Millisecond
+	pass := func(s os.Signal) {
+		for to.Signal(s) != nil && isProxy {
+			if pid := keeper.StandIn(); pid != 0 {
+				to, _ = os.FindProcess(pid) // it cannot fail on Unix
+			} else {
+				time.Sleep(pause) // the worker is starting one
+			}
 		}
 	}
+	var stop os.Signal
+	var looks <-chan time.Time
 	for {
 		select {
-		case received := <-signals:
-			if child.Signal(received) != nil {
-				toStandIn(received)
-			} else if received == syscall.SIGTERM || received == syscall.SIGINT {
-				stop = received
+		case s := <-signals:
+			if pass(s); s == syscall.SIGTERM || s == syscall.SIGINT {
+				stop, looks = s, time.Tick(pause)
 			}
-		case <-ended:
-			ended = nil
-			toStandIn(stop)
+		case <-looks:
+			if to.Signal(syscall.Signal(0)) != nil {
+				pass(stop)
+			}
 		}
 	}
 }

@@ -3,20 +3,21 @@ package keeper
 import (
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/prometheus/procfs"
 )
 
-// SignalStandIn is for a container, which has one proxy. It reports whether a keeper stands in, and was ready for the signal.
-func SignalStandIn(s syscall.Signal) bool {
+// StandIn is for a container, which has one proxy. It returns the PID of a keeper that stands in and is ready for signals, or zero.
+func StandIn() int {
 	all, _ := procfs.AllProcs() // a container has /proc
-	return slices.ContainsFunc(all, func(p procfs.Proc) bool {
+	for _, p := range all {
 		variables, _ := p.Environ() // it may have ended
 		if !slices.ContainsFunc(variables, func(pair string) bool { return strings.HasPrefix(pair, standInVariable+"=") }) {
-			return false
+			continue
 		}
-		name, _ := p.Comm() // it takes its own once it catches signals
-		return name != "exe" && syscall.Kill(p.PID, s) == nil
-	})
+		if name, _ := p.Comm(); name != "exe" { // it takes its own once it catches signals
+			return p.PID
+		}
+	}
+	return 0
 }

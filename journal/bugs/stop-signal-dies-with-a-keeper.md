@@ -8,8 +8,10 @@ The proxy serves on until its runtime kills it, with no drain.
 
 **Cause.** The first process passes each signal on once, and a dying keeper still takes it.
 
-**Fix.** When the keeper that it started has ended, the first process repeats any request to stop for the next. That one does not know whether the workers have been told,
+**Fix.** When the keeper that took a request to stop has ended, the first process repeats it for the next. That one does not know whether the workers have been told,
 so a worker now ignores a second SIGTERM. The keeper cuts a drain short by SIGKILL, as before.
+
+**A miss.** At first that was done only for the first keeper. The tester of the fix, a model, lost the signal with one that stood in.
 
 **Cost.** None.
 
