@@ -147,6 +147,13 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | The mock agents of `internal/pool` and `internal/relay` say that no backend waits for a table, where they were silent | As strict | No check changed. A real proxy always gets an answer, and takes a failed call for the same one. A slow answer is no longer simulated |
 | `TestCommitsLeavesOutNothingThatHasCommittedOrStillMay` signs its markers | As strict | It imitates today's proxy, with the same checks. `TestCommitsKeepsUnsignedLinesApart` has unsigned ones |
 | `closed_catalog_passes_closed_type` has no direct run, and two rounds in place of five | Stricter | It demands the same 42501, in three forms, and that allowed calls succeed. Its steps passed on a direct connection when run again |
+| `new_worker_waits_past_the_limit` was deleted with its fix | Narrower | The test in `internal/relay` shows that the wait for a verdict ends in time, but not that the client is answered, and has no real worker |
+| `write_and_reset_reach_no_worker` waits 30 s for its row, not 5 s | As strict | The bug dropped the row for good |
+| In the check of clients' records, savepoint commands succeed in a lost block | As strict as the promise | Each still has one right answer, and `COMMIT` must get 40001 |
+| There, a drain may end only its own proxy's idle sessions, for 40 s | Stricter, but looser than the promise | As before, a lone write whose connection closes without an error is only noted, and may have committed |
+| There, a listener that gets 08006 within 10 s has not missed a notification in silence | As strict | Another check reports each earlier reply. That one fails on a known issue too, so its reports must be read |
+| There, a lone write may get 40001 if it took 3 s and a worker died | Looser than the promise | It should ask whether the worker had been silent for that long. A write that waited for a lock is excused too |
+| There, a sleeping holder of a cursor may find 08006 | As strict | Another check demands a worker's death for it |
 
 ## The older narrower rows, read again
 

@@ -10,6 +10,9 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
 | With a standby's `agent.dir` stalled, a crash of the primary's server left three nodes without a primary for the 30 s that were watched | Twice in two | Probably that standby cannot vote, and the two others are no proof that they have every commit, as one has restarted |
 | In `TestHoldersAndListenersWithTheDefaults`, a session got 08007 with no new election, and then 08006 for temporary tables | Twice, with four clusters on two cores | It was probably a lock's waiter. Failovers took up to 8 s there |
+| Four of 12 busy holders of advisory locks got 08006 at the postmaster's death, on the loopback, with its agent paused for 0.3 s | Once in eight kills, with six clusters on five cores | It is not [the reset](bugs/busy-lock-holder-at-a-postmasters-death.md). The proxy may have been late for the replays |
+| A client sent five writes, a FIN and a reset as the worker died, and none was stored | 2 of 360 clients | None had been acknowledged. It may be [the fix's limit](bugs/reset-hides-the-last-input.md) |
+| A session got 08006 at a worker's death, after a `set_config` with a computed name had failed with 42602 and it had read that name | Five times in five | Without that death it goes on |
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
 | A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |

@@ -16,6 +16,9 @@ That time is now taken off, even from a cancel that had to wait for an agent or 
 **Tried for the open case.** `SO_TIMESTAMPNS` should date each read. But the kernel merges unread segments and keeps the later date: of two writes a second apart, the first byte had the time of the second.
 So the proxy cannot tell that case from one in which both requests came after the cancel, and to stop the wrong statement is worse than to miss one.
 
+**Across a partition** no fix is possible. The tester of the core, a model, lost 25 cancels that had gone to a proxy which was cut off. That had no path to the session's proxy or to the primary,
+and a CancelRequest has no reply that could say so. It tries for 10 s, or until an agent on its own side has taken the cancel.
+
 **Cost.** A turn of the loop for each cancel from another proxy, and two system calls where the session is.
 
 **Test.** The cases.
