@@ -166,3 +166,15 @@ None could be restored cheaply and steadily.
 | No fault starts in a backlog; the independent check's rates; pgx's unrun test | Less is tested | No bug is known behind them. The overload tests have a failover, and the drill checks every notification |
 | The drill's 08006 for holders and listeners | Hides open bugs | P5 allows the error, but the drill cannot tell a needless one. The causes are known issues |
 | P7's prompt proxy; a lost proxy's host; the close in a large row; a young copy of a disk under Patroni; direct readers; a lone Parse, some Describes and a first Execute | Hide open bugs | Each is in the README's known issues |
+
+## With the fixes to the agent
+
+Judged by a reviewer of the tests, a model. Each of the five cases fails on the build before the fixes.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `standby_dies_before_its_vote` allows 60 s, not 15 | As strict on the bug | The old build waits for good. Nothing now checks the changelog's 5 s, which a run by hand met |
+| `commits_omits_a_long_call` waits for a lock; `ungated_alter_system_lost` | Stricter | They also forbid a needless line, and the refusal of a proxy's statement |
+| `dead_node_of_two_not_removed` waits until the first node has left etcd | As strict | That is the state which it describes, and it now demands a write too |
+| `switchover_empties_unlogged_table` gives its last row a value | As strict | It needs the row, not the sequence |
+| A unit test replaces `physical_stream_waits_for_log` | Less is tested | It would pass if `copyBothWays` never called `noteCommand`. By hand, streams began in time on 15 and 18 |

@@ -28,3 +28,6 @@ On PostgreSQL 18 an ordinary role also turned the setting off after `REVOKE ALL 
 Those are three alternating runs of 3 s, on PostgreSQL 18, with the data in memory and three cores of a shared machine at a load of 50 to 105. A real disk would add a flush to every statement.
 
 It was not kept. Every statement of every block waits for a flush and the standbys, with its locks and backend held, so ordinary work loses a third to two thirds of its rate. And no block can take a step while the standbys stall.
+
+**Reviewed again** by a tester, a model that wrote none of it. Not agreed that the third attempt failed. With the patch the case passed 4 runs of 4, so it is a fix that works and was turned down for its cost in speed and availability. The figures were not measured again.
+What speaks for leaving it out is that commit e453cbd's promises already exclude this trigger, and that every cluster would pay. Left to try: to hold a reply only up to the last commit record, which would spare a block's own writes the wait.

@@ -11,3 +11,6 @@ Cases: `private_function_pins_everyone`, `agent_upgrade_ends_relayed_session`
 | `agent_upgrade_ends_relayed_session` | The agent relays the backend of a role whose password has changed, and its restart breaks that. The state of TLS cannot outlive the `exec`, so the relay would need a process of its own |
 
 **Not tried.** Each is an expected failure in `test/known`, whose text has the steps.
+
+**Reviewed** by a tester, a model that wrote none of it. Not agreed that `private_function_pins_everyone` gives a role no new power. On a plain server, others could work again half a second after the role that had filled the lock table left.
+The operator needs no session, is still there after a failover, and can be made in good faith. So the harm is no worse, but it lasts, and it remains a bug of the proxy's.

@@ -20,3 +20,6 @@ Cases: `prepared_guard_ends_a_session`, `reset_then_savepoint_logs_a_value`, `re
 It fails with 53200, but keeps the locks, which fill the server's table. Another role's `INSERT` and `SELECT` on its direct connection then got 53200, and its next login FATAL "out of shared memory".
 
 Each case is an expected failure in `test/known`, and passes with its trigger left out.
+
+**Reviewed** by a tester, a model that wrote none of it. Agreed that the guards give a role no new power. The statement above had that effect on a plain PostgreSQL 18 in 4 runs of 4.
+Through a proxy, a `DO` block that caught the error and slept gave another role's `INSERT` 53200 too. The guards' harm outlasts a session only in a prepared transaction, where any lock does.

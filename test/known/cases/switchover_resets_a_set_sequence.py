@@ -1,0 +1,27 @@
+"""An operator's switchover does not take an unlogged sequence back unasked (operations.md, Switchover).
+
+Steps: set such a sequence to 500 with is_called false, and ask for a switchover. With CONTROL=1 is_called is true.
+Expected: it is refused, or the sequence keeps its place.
+Today: it succeeds, and the next value is 1.
+Cause: pg_sequence_last_value is null for that sequence, as for a new one (internal/control/pgservices/unlogged.go).
+"""
+
+import os
+
+from lib import case, failed, need, wait_for
+
+
+def steps(db):
+    db.setup("CREATE UNLOGGED SEQUENCE tickets", f"SELECT setval('tickets', 500, {bool(os.environ.get('CONTROL'))})")
+
+    def decided():
+        result = db.holdfast("switchover")
+        return result.returncode == 0 or "tickets" in result.stderr
+
+    wait_for(lambda: db.could_switch_over() and decided(), "the switchover was neither done nor refused")
+    need(db.writes_within(30, "CREATE TABLE IF NOT EXISTS t ()") is None, "no primary serves")
+    ticket = db.once("SELECT nextval('tickets')")
+    assert not failed(ticket) and ticket >= 500, f"a sequence that was set to 500 gives {ticket}"
+
+
+case(steps)
