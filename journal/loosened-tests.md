@@ -154,6 +154,8 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | There, a listener that gets 08006 within 10 s has not missed a notification in silence | As strict | Another check reports each earlier reply. That one fails on a known issue too, so its reports must be read |
 | There, a lone write may get 40001 if it took 3 s and a worker died | Looser than the promise | It should ask whether the worker had been silent for that long. A write that waited for a lock is excused too |
 | There, a sleeping holder of a cursor may find 08006 | As strict | Another check demands a worker's death for it |
+| `kept_cursor_just_after_a_reload` was deleted with its fix | Narrower | A subtest of `TestWhatOnlyTheServerCanTell` has its place. It allows no delay, but fetches in a block that holds a backend. Outside a block, a test only waits for the new form |
+| The test of a role that is made again expects its name in quotes; the simulation answers the queries for roles and holdings | As strict | The test's client quotes such a value, so the old line was wrong. The simulation never renames a role |
 
 ## The older narrower rows, read again
 
