@@ -11,6 +11,6 @@ Cases: `commits_omits_a_write_not_understood`
 
 **Cost.** Three more statements ahead of it, in the same packet.
 
-**Limit.** The finder once saw an `INSERT` pipelined behind a `VACUUM`, with one Sync, left out too. That is not fixed. It is counted among those that name no client.
+**Limit.** The finder once saw an `INSERT` pipelined behind a `VACUUM`, with one Sync, left out too. That is not fixed. It is counted among those that name no client. The open case `commits_omits_a_write_behind_vacuum` shows that.
 
 **Test.** The case.

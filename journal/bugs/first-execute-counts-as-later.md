@@ -9,6 +9,6 @@ Cases: `first_execute_counts_as_later`, D25
 
 **Fix.** If such a command is bound when only loans have run, the batch starts over with every setting given beforehand.
 
-**Left.** The same, if the command is bound first and executed last.
+**Left.** The same, if the command is bound first and executed last. So too behind a Describe of a statement that `PREPARE` made, as the open case `first_execute_counts_as_a_later_one` shows.
 
 **Test.** `lent-setting-makes-no-pipeline` in `test/protocol/testdata/unsynced.txt`.

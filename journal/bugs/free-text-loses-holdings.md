@@ -14,6 +14,6 @@ Text that is not in plain sight is also followed by such a question within its t
 **Cost.** One reading of `pg_locks` for each such statement, and one for its transaction. A role that may not read it is pinned. The server does not tell a transaction's advisory lock from a session's, so a failover ends a session whose open transaction has one beside free text.
 These pins are learnt afterwards, so they can exceed the limit on pinned sessions.
 
-**Left.** `UNLISTEN`, `DEALLOCATE`, `setseed` and `LOAD` in free text are not noticed. A statement that it prepares gets 26000 until its transaction has ended. What a deferred trigger's free text takes is lost untold if the commit's reply is lost.
+**Left.** `UNLISTEN`, `DEALLOCATE`, `setseed` and `LOAD` in free text are not noticed. A statement that it prepares gets 26000 until its transaction has ended. The open case `free_text_is_not_followed` shows all five. What a deferred trigger's free text takes is lost untold if the commit's reply is lost. The open case `trigger_state_lost_with_a_commits_reply` shows that.
 
 **Test.** The scripts on free text of `TestStateIsReadBackOrItsUseFails`, and `TestFreeTextLosesNothingUntoldWithItsBackend`.

@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** One more round trip in such a commit. A transaction with both `SET LOCAL` and free text, whose commit's reply is lost, is acknowledged but its session ends.
 
-**Left.** A temporary or uncommitted trigger that spells such a change is not doubted in this way, so that migrations outlive a failover.
+**Left.** A temporary or uncommitted trigger that spells such a change is not doubted in this way, so that migrations outlive a failover. The open case `trigger_state_lost_with_a_commits_reply` shows it for an uncommitted one. With a trigger on a temporary table it did not reproduce: the session ended.
 
 **Test.** `TestFreeTextLosesNothingUntoldWithItsBackend`, and "free text that resets what has a local value" of `TestStateIsReadBackOrItsUseFails`.

@@ -11,6 +11,6 @@ Cases: `idle_timeout_drops_archive_backlog`
 
 **Cost.** Four small queries a second on a PostgreSQL 18 server that archives.
 
-**Limit.** A server whose agent is down for longer than the timeout still loses the slot.
+**Limit.** A server whose agent is down for longer than the timeout still loses the slot. The open case `absent_agent_drops_archive_backlog` shows that.
 
 **Test.** The finder's case passed. It had a timeout of 2 s, which a starved agent could miss, so the one in CI checks that each node's slot keeps being used.

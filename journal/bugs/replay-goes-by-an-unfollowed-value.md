@@ -15,6 +15,6 @@ So does a write that reaches a monitoring extension's function.
 
 **Cost.** 40001 for those forms, at a failover. A look at each parameter of a write that has up to 256 bytes.
 
-**Left.** A statement that computes a name, and also reads such an extension's view, can still store a later reading.
+**Left.** A statement that computes a name, and also reads such an extension's view, can still store a later reading. The open case `replay_stores_a_later_view_of_statistics` shows that.
 
 **Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`.

@@ -12,6 +12,6 @@ One that only compares it with a column moves as a transaction's first statement
 in the middle of transactions, and an empty schema adds no relation or type to their results.
 
 **Left,** and stated in the manual: such a comparison that lists `pg_namespace` itself, later in a transaction; a view that shows the value there; and a schema that
-was made only by `current_schema()` under a search path that begins with `pg_temp`.
+was made only by `current_schema()` under a search path that begins with `pg_temp`. A bare `current_schemas(true)` that cannot move gets 55000, as the open case `schemas_beside_anothers_temporary_one` shows.
 
 **Test.** The transcript `a-temporary-schema-is-not-shown-to-others`.
