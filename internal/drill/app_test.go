@@ -17,6 +17,8 @@ func TestTheAppMixCatchesAnotherSessionsState(t *testing.T) {
 	testkit.Must(t, (&traffic.Config{App: true}).CreateTables(testkit.Context(t), pg.DSN, 10_000, 0))
 	always := func(set string) misdeed { return on("SET search_path", false, becomes("QUERY; SET "+set)) }
 	inserts := func(set string) misdeed { return on("INSERT INTO ", false, becomes("SET LOCAL "+set+"; QUERY")) }
+	// A session has any one feature of its own half the time, and being given that would change nothing.
+	const everyFeature = "feature.beta = ''; SET feature.dark = ''; SET feature.export = ''; SET feature.maps = ''; SET feature.search = ''"
 	cases := []struct {
 		name   string
 		writes float64
@@ -31,7 +33,7 @@ func TestTheAppMixCatchesAnotherSessionsState(t *testing.T) {
 			return rest
 		}), `P5: .*was shown "drill_web"`},
 		{"reads with another setting", 0, always("app.user_id = 'other'"), `P5: .*was shown "other"`},
-		{"reads with another's feature", 0, always("feature.maps = ''"), `P5: .*was shown ".*maps`},
+		{"reads with another's feature", 0, always(everyFeature), `P5: .*was shown "beta dark export maps search"`},
 		{"hides rows by another setting", 0, always("app.tenant = 9"), "P5: .*was hidden"},
 		{"writes in another schema", 1, inserts("search_path = drill_tenant_5, drill_shared"), `P5: .*INSERT ran with the setting "5-`},
 		{"writes in another zone", 1, inserts("TimeZone = 'Asia/Tokyo'"), "P5: .*INSERT ran .* 1705708800"},
