@@ -9,18 +9,28 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 	"holdfast/test/pgtest"
 )
 
 // startSmall starts one proxy with few backends, and returns a superuser's DSN through it.
-func startSmall(t *testing.T, version, backends int) (*testkit.Cluster, *pgtest.Tap, string) {
+func startSmall(t *testing.T, version, backends int, configure ...func(*config.File)) (*testkit.Cluster, *pgtest.Tap, string) {
 	cluster, tap := pgtest.StartTapped(t, local.Options{
-		Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends, Configure: testkit.Patient,
+		Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends,
+		Configure: func(member string, f *config.File) {
+			testkit.Patient(member, f)
+			for _, change := range configure {
+				change(f)
+			}
+		},
 	})
 	return cluster, tap, cluster.DSN(0)
 }
+
+// withoutAutovacuum is for a replay that needs nothing else to have committed, as an ANALYZE does.
+func withoutAutovacuum(f *config.File) { f.Agent.Settings = map[string]any{"autovacuum": "off"} }
 
 func wantRows(t *testing.T, client *pgtest.Client, step string, want ...string) {
 	t.Helper()

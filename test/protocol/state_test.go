@@ -655,7 +655,7 @@ func TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt(t *testing.T) {
 	}
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
-		cluster, _, dsn := startSmall(t, version, 40)
+		cluster, _, dsn := startSmall(t, version, 40, withoutAutovacuum)
 		createRoles(t, dsn)
 		clients := make([]*pgtest.Client, len(cases))
 		for i, c := range cases {
