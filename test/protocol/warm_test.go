@@ -60,6 +60,18 @@ func TestOrdinaryWorkLeavesBackendsWarm(t *testing.T) {
 	}
 }
 
+// A transcript cannot show this: whether its pin is one of a stream depends on how fast the earlier ones ran.
+func TestAnOccasionalPinTakesABackendWithoutOthersSettings(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		_, _, dsn := startSmall(t, version, 10)
+		maker, pinned := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+		maker.Exec(t, "select set_config('made.late', '1', false), txid_current() > 0")
+		pinned.Exec(t, "select pg_advisory_lock(1)")
+		wantRows(t, pinned, "Query select current_setting('made.late', true)", "NULL")
+	})
+}
+
 func TestAStreamOfPinsReplacesNoBackend(t *testing.T) {
 	t.Parallel()
 	cluster, _, dsn := startSmall(t, 18, 2)
