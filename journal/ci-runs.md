@@ -22,6 +22,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 5 | 847ce07 | `slow primary` of `TestPromisesHoldUnderFaults` | A slow disk caused no failover, and 42 errors. The host withheld 39%, while five other clusters ran. P1 to P7 held | None |
 | 6 | be8a3b6 | `TestEveryMutantAppliesAndCompiles` | A fix had changed a line of context in `counts.patch` | cc24062, with the same mutation |
 | 7 | 876e990 | `TestPgxSuiteAgreesWithADirectRun/pg15`, for pgx's `TestConnCopyFromConnectionTerminated` | The test: [its neighbours had spent the allowance of replaced backends](bugs/pgx-timers-beside-their-neighbours.md), so a temporary table took over 500 ms | pgx's six timed tests are judged by a run of their own |
+| 8 | 5b36681 | `TestWhatOnlyTheServerCanTell` | The test: it wanted a role's name without the quotes that its client prints | f9d920c |
+| 8 | 5b36681 | "reads with another's feature" of `TestTheAppMixCatchesAnotherSessionsState` | The test: five sessions are given a feature, which half of them have anyway, and under 2% of reads show it. Most runs found 3 or 4 violations, and this one none | They are given all five features. Eight runs beside load found 14 to 22 |
 
 Run 7 had the machine to itself, took 29 minutes, and passed all else.
 
@@ -62,3 +64,19 @@ Half of the CPU time is the kernel's, and the profile's top is waking threads. S
 While a proxy holds a reply, the server counts towards `idle_in_transaction_session_timeout`. If the proxy reads the FATAL during the hold, the client gets 40001 and keeps its session.
 If the hold ends first, the client gets its reply, and then FATAL 25P03 before it has been idle for that long. In the failed run the session ended 17 ms after the server's FATAL.
 Nothing has committed by then. [The client now gets that time back](bugs/held-reply-uses-up-the-idle-timeout.md).
+
+## A transcript that counted on an occasional pin
+
+`pinned-session-reads-a-name-late` of `TestTranscriptsWithACutConnection` got 0A000 in two runs of its package, before any cut.
+Of a database's pins by advisory lock, six at once and then one in 20 s [get a backend without others' settings](primary-cpu.md). The earlier cases spend those, so this one passed or failed by how fast they had run. The refusal is the documented one.
+
+A build that grants none gave the same failure, and failed no other transcript that pins or takes an advisory lock, on PostgreSQL 18.
+The case's steps and answer are now `TestAnOccasionalPinTakesABackendWithoutOthersSettings`, on a cluster of its own, which that build fails. The transcript pins by a temporary table, which always gets such a backend.
+
+## Autovacuum bars a replay that rests on anything
+
+`TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt` got `rows_changed` in 2 of 7 runs beside load, and always with a pause before the crash.
+Computed SQL is replayed only if nothing has committed since, and autovacuum's `ANALYZE` commits. The refusal is right, since such SQL may have read the statistics.
+The test now runs without autovacuum, as `TestMoreIsReplayedIfNothingHasBeenCommittedSince` does, and passes with a pause of 70 s on both versions.
+
+With an `ANALYZE` of three catalogs ahead of `KillPrimary`, 30 other tests of `test/commit` and `test/protocol` passed, run for PostgreSQL 15 alone. Not tried: the random programs, the transcripts, the cuts at every message and the other packages.
