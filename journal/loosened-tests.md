@@ -180,3 +180,16 @@ Judged by a reviewer of the tests, a model. Each of the five cases fails on the 
 | `dead_node_of_two_not_removed` waits until the first node has left etcd | As strict | That is the state which it describes, and it now demands a write too |
 | `switchover_empties_unlogged_table` gives its last row a value | As strict | It needs the row, not the sequence |
 | A unit test replaces `physical_stream_waits_for_log` | Less is tested | It would pass if `copyBothWays` never called `noteCommand`. By hand, streams began in time on 15 and 18 |
+
+## With the fixes to backups and settings
+
+Judged by a reviewer of the tests, a model. Each of the three cases fails on the build before the fixes, and the finder's form of each passes after them.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `TestAMajorUpgradeGoesAsTheManualSays` has a logical slot | As strict | The checks are the same, from a harder start. It no longer starts from `wal_level = replica` |
+| `idle_timeout_drops_archive_backlog` watches the slot's `inactive_since` | Less is tested | It guards the cause, but restores nothing. It would pass if the slot were advanced too far |
+| `patroni_forgets_archive_hole` restores nothing | As strict on the warning | It also demands that a backup ends the warning. It would fail a fix that filled the hole |
+| `restored_server_shares_a_timeline` demands the refusal | Stricter | The finder's also took a sound archive. Only its control shows that a harmless adoption goes through |
+| `TestATableThatHasLostItsSlotCatchesUp` enables only a disabled subscription | As strict | The checks are the same, and the test helps the agent less |
+| `TestTheAppMixCatchesAnotherSessionsState` leaks five features, not one | A little less is tested | One leaked feature changed nothing for a session that had it. The report must now match in full, but a check that missed a single leaked feature would pass |
