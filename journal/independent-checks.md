@@ -1,6 +1,6 @@
 # Checks by testers who wrote none of the code
 
-The testers are models. All of this is of commit a174877.
+The testers are models. All of this is of commit a174877, but for [the last section](#commit-876e990-and-its-fixes).
 
 ## Records of clients
 
@@ -42,3 +42,32 @@ By the tester of the operator's tools:
 ## Drivers
 
 The tester of clients saw no lost, doubled or partial write in 8,248 transactions, in six languages and through 22 faults.
+
+## Commit 876e990 and its fixes
+
+A new tester of the core repeated the check on seven cores, which were 18% to 43% idle.
+
+| Nodes | PostgreSQL | Runs | Faults | Failovers | Writes | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 18 | 5 | 163 | 106 | 948,986 | 68 |
+| 3 | 15 | 2 | 73 | 61 | 309,752 | 34 |
+| 7, in zones | 18 | 1 | 54 | 48 | 237,094 | 7 |
+| 7, in zones | 15 | 1 | 58 | 37 | 126,518 | 24 |
+
+No acknowledged write was lost or doubled, no read was stale, and none of 2,848 57P03s came early.
+
+| Violations | Cause |
+|---|---|
+| 95 listeners' commits were answered before their 08006 | [Their blocks had only read](bugs/listeners-commit-called-unknown.md). Fixed since |
+| 29 lost cancels | They were sent through a proxy that was cut off. That was shown for 25, and inferred for the rest |
+| 3 requests took 10.0 to 10.5 s | Two waited for a row lock, and one was several round trips |
+| 6 errors | The manual states them, and the checker did not allow them |
+
+The tester of the fixes to a worker's recovery then ran it twice on those fixes, with 55 faults and 115,000 acknowledged writes. None was lost or doubled, but both runs failed.
+Of 32 40001s, 31 probably came from [the new rule after a direct terminate](bugs/facts-that-die-with-a-worker.md). Ten waits over 10 s, one early 57P03 and one 55P03 came while other work shared the cores, and were not traced.
+Three listeners' requests were answered before their notifications, which is probably the known issue.
+
+On 876e990, seven drivers had about 70,000 transactions acknowledged through 268 faults, and none was lost, doubled or partial.
+Four clusters of e453cbd, of three and seven nodes, were upgraded under load and then met 66 faults and orders. None of about 46,000 rows was missing from tables, streams or restores.
+
+Of the owner's 267 cases, 260 passed on 089f853. `currval_with_many_tenants` and `private_function_pins_everyone` failed, as known issues. Four lacked a program, and one had [an exception within psycopg](open-leads.md).

@@ -14,6 +14,13 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A client sent five writes, a FIN and a reset as the worker died, and none was stored | 2 of 360 clients | None had been acknowledged. It may be [the fix's limit](bugs/reset-hides-the-last-input.md) |
 | A session got 08006 at a worker's death, after a `set_config` with a computed name had failed with 42602 and it had read that name | Five times in five | Without that death it goes on |
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
+| psycopg 3.1 raises `IndexError` in place of 40001, as it leaves a pipeline after a failover | 2 of 36 runs of `pipeline_error_taken_for_notice` | By its source, it expects one result for a Sync, and fails so if an error comes before it has finished sending. That was not shown on a direct connection. The application gets an exception either way |
+| asyncpg's pool got 08003 under faults | Four times, in about 70,000 transactions of all drivers | Nothing had been stored |
+| Two sessions that were due to end showed no FATAL | In one overloaded failover of three | Nothing |
+| With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says 42501 |
+| `holdfast check` keeps a warning of the archive for a former primary under Patroni, and with no proxy once said that no standby served reads | Once each | Nothing |
+| "A switchover" of `TestHoldersAndListenersWithTheDefaults/18` failed | Once, on three cores at a load average of 170 | Its 50 reads of a temporary table outlasted the switchover's wait |
+| `standby_dies_before_its_vote` timed out | Once by itself, and once with four other cases at a load average of 270 | Nothing |
 | A savepoint command in a request of over 64 KiB gets 40001 in a lost block | Repeatable | A checkpoint keeps no more of an unanswered request |
 | A `BEGIN` in a named portal gets 40001 at a failover, and leaves a failed block | Seen | Nothing |
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |
