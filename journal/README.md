@@ -7,7 +7,7 @@ choice. Figures here are from the day of the decision; current ones are in
 The tag `baseline` is commit `9be0241`, the first at which the cut tests, the replay tests and the
 failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions are measured against it.
 
-[`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. Those with `Status: open` are the
+[`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. Those with `Status: open`, and what is left of those with `partly fixed`, are the
 README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs.md) has the reports that were no bug.
 
 ## Bugs

@@ -193,3 +193,18 @@ Judged by a reviewer of the tests, a model. Each of the three cases fails on the
 | `restored_server_shares_a_timeline` demands the refusal | Stricter | The finder's also took a sound archive. Only its control shows that a harmless adoption goes through |
 | `TestATableThatHasLostItsSlotCatchesUp` enables only a disabled subscription | As strict | The checks are the same, and the test helps the agent less |
 | `TestTheAppMixCatchesAnotherSessionsState` leaks five features, not one | A little less is tested | One leaked feature changed nothing for a session that had it. The report must now match in full, but a check that missed a single leaked feature would pass |
+
+## Unsteady tests, and cases that moved
+
+Judged by a reviewer of the tests, a model, from reading alone.
+
+| Change | Verdict | Why |
+|---|---|---|
+| 3b0bf69: the transcript `pinned-session-reads-a-name-late` pins by a temporary table, and its old steps are a test of their own | As strict on the answer; a little less is tested | The old form was wrong: it demanded NULL where the manual allows 0A000, after six such pins. The new test demands NULL of a cluster's first pin, on each version. The advisory lock's form no longer meets a cut connection. Nothing asserts that the pin would otherwise have got the backend with the setting, but [a build that grants no such backend fails it](ci-runs.md#a-transcript-that-counted-on-an-occasional-pin) |
+| dbf848b: `TestWhatIsUnseenIsReplayedOnlyIfNothingInReachBarsIt` runs without autovacuum | As strict | The old form was wrong: computed SQL is promised a replay only if nothing has committed, and an `ANALYZE` commits. All ten cases keep their one answer, and such a commit can no longer supply the 40001 that two of them want |
+| `cancel_overtakes_trapping_code` waits until the `DO` has been sent, and that sleeps 30 s, not 8 | As strict | It forces the order that a sleep only made likely. A lost cancel still lets the `DO` succeed. A cancel that took 8 to 30 s would now pass |
+| `commit_after_08007_without_an_agent` counts the rows before the agent is thawed | As strict | It has already demanded that no backend waits for the row, while that was still locked, so none is left to commit later |
+| `stalled_log_file_hangs_errors` moved to the fixed cases unchanged | As strict, but hides an open bug | It accepts a failing `holdfast check` in place of an answer, and passes by that. [The statement still hangs for 30 s](bugs/stalled-server-log.md), which no expected failure shows |
+| `fates_test.go` declares more fields as safely lost or derived | As strict | All are new fields, and `doubts.starts` is now kept. A new worker does restart the wait of later pipelined requests, which the README says |
+| `stop_signal_dies_with_a_keeper` | Stricter | It adds a keeper that stands in |
+| `TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside` reads on the primary; the mutant `verdict.patch` has a new line of context | As strict | No check changed, nor the mutation |

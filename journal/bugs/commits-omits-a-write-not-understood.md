@@ -1,6 +1,6 @@
 # `holdfast commits` left out a lone write that is not understood
 
-Status: fixed
+Status: partly fixed
 Cases: `commits_omits_a_write_not_understood`
 
 **Found by** the tester of the operator's tools, a model. An `INSERT` whose trigger runs SQL from a table left its connection's line at the commit before.

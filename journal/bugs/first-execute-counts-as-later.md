@@ -1,6 +1,6 @@
 # A batch's first Execute counted as a later one
 
-Status: fixed
+Status: partly fixed
 Cases: `first_execute_counts_as_later`, D25
 
 **Found by** the random sessions. In a session with over 64 settings, after a Bind that read one, `DECLARE` was accepted outside a block on 18. `VACUUM` was refused, on 15 too.

@@ -1,6 +1,6 @@
 # Free text lost its locks and temporary tables
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of clients, a model. Two sessions got one advisory lock through a spliced filter, and a row for a temporary table landed in its lasting namesake. Held cursors, `LISTEN` and `PREPARE` were lost too. No fault was needed.
 

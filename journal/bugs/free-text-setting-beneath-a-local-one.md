@@ -1,6 +1,6 @@
 # Free text's change of a setting was lost after SET LOCAL
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the tester of clients, a model. A block ran `SET LOCAL search_path`, and free text set it for the session. After a failover in the commit, the next write went to the former tenant. With no fault, free text's reset of such a setting was lost.
 

@@ -1,6 +1,6 @@
 # `idle_replication_slot_timeout` dropped the archive's backlog
 
-Status: fixed
+Status: partly fixed
 Cases: `idle_timeout_drops_archive_backlog`
 
 **Found by** the tester of the operator's tools, a model. After an outage of the archive and the primary's loss, a restore had 0 of 40,001 rows.

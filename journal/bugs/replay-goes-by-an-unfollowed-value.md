@@ -1,6 +1,6 @@
 # A replay goes by a value that the analysis does not follow
 
-Status: fixed
+Status: partly fixed
 Cases: `replay_chooses_by_a_hidden_value`, `replay_stores_later_statistics`
 
 **Found by** the tester of replays, a model, who ran each write directly and across a failover. The replay gave the same count, but deleted another row or stored a later reading.

@@ -1,6 +1,6 @@
 # With the disk of the server's messages stalled, a statement hangs
 
-Status: fixed
+Status: partly fixed
 Cases: `stalled_log_file_hangs_errors`
 
 **Found by** the tester of the operator's tools, a model.

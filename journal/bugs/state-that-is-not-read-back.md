@@ -1,7 +1,7 @@
 # Some state was not read back, or was known late
 
 Status: open
-Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
+Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`, `cast_changed_without_the_trigger`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
 
 **Found by** the developers, as what their fixes leave. The tester of session state, a model, reproduced each.
 

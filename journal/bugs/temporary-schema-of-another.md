@@ -1,6 +1,6 @@
 # A session was shown another's temporary schema
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a tester, a model. After one session had made and dropped a temporary function, as Sequelize does, another got that schema from
 `pg_my_temp_schema()`, `current_schemas(true)` and `pg_is_other_temp_schema()`. The schema was empty.
