@@ -25,6 +25,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 8 | 5b36681 | `TestWhatOnlyTheServerCanTell` | The test: it wanted a role's name without the quotes that its client prints | f9d920c |
 | 8 | 5b36681 | "reads with another's feature" of `TestTheAppMixCatchesAnotherSessionsState` | The test: five sessions are given a feature, which half of them have anyway, and under 2% of reads show it. Most runs found 3 or 4 violations, and this one none | They are given all five features. Eight runs beside load found 14 to 22 |
 
+Run 9, of ba5f865, had the machine to itself from its fault tests on, and passed in 30 minutes. Of the 47 open cases, all but `nologin_ends_idle_session` showed their bug. Nothing had been done to fix that one, so it stays open.
+
 Run 8 shared the machine with other work, took 36 minutes, and passed all else.
 
 Run 7 had the machine to itself, took 29 minutes, and passed all else.

@@ -70,4 +70,7 @@ Three listeners' requests were answered before their notifications, which is pro
 On 876e990, seven drivers had about 70,000 transactions acknowledged through 268 faults, and none was lost, doubled or partial.
 Four clusters of e453cbd, of three and seven nodes, were upgraded under load and then met 66 faults and orders. None of about 46,000 rows was missing from tables, streams or restores.
 
-Of the owner's 267 cases, 260 passed on 089f853. `currval_with_many_tenants` and `private_function_pins_everyone` failed, as known issues. Four lacked a program, and one had [an exception within psycopg](open-leads.md).
+Of the owner's 267 cases, 260 passed on 089f853, and one more once its driver was installed. `currval_with_many_tenants` and `private_function_pins_everyone` failed, as known issues. Three lacked a program, and one had [an exception within psycopg](open-leads.md).
+
+[The fixes' cost](../docs/performance.md#against-the-last-release) was measured twice. On a174877 the primary's CPU for each transaction was 0.94 to 1.28 times e453cbd's, the most for `oltp_read_write`.
+The longest wait under 40,000 sessions was then 165 ms (146-183) against 141 (131-144). No change since was meant to make it cheaper.

@@ -15,6 +15,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A session got 08006 at a worker's death, after a `set_config` with a computed name had failed with 42602 and it had read that name | Five times in five | Without that death it goes on |
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
 | psycopg 3.1 raises `IndexError` in place of 40001, as it leaves a pipeline after a failover | 2 of 36 runs of `pipeline_error_taken_for_notice` | By its source, it expects one result for a Sync, and fails so if an error comes before it has finished sending. That was not shown on a direct connection. The application gets an exception either way |
+| `DEALLOCATE ALL` in free text gets 08007, or an error that names a statement of the proxy's | Seen | The 08007 also comes on 876e990 |
 | asyncpg's pool got 08003 under faults | Four times, in about 70,000 transactions of all drivers | Nothing had been stored |
 | Two sessions that were due to end showed no FATAL | In one overloaded failover of three | Nothing |
 | With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says 42501 |
@@ -62,6 +63,7 @@ These were repeated on 876e990's product, up to 14 clusters at once on six cores
 | pgx's six timed tests alone | 25 of 30 | A read of 250 ms passed its limit, in runs whose reads of 10 ms took up to 360 to 570 ms |
 
 All failures but one of the subscription's came in the busiest minutes, when clusters took up to 17 s to open. Starvation is likely, and not proven. The replay's new rows in `test/commit` were not repeated.
+On 87b49a5, the 26 cases that had joined `test/known/fixed` since 876e990 each passed 20 of 20 runs beside load. `reset_all_leaves_a_value_to_strangers` has had 16, and several new Go tests 10 or fewer.
 Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
 
 ## From a line of work that was lost
