@@ -24,7 +24,7 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 7 | 876e990 | `TestPgxSuiteAgreesWithADirectRun/pg15`, for pgx's `TestConnCopyFromConnectionTerminated` | The test: [its neighbours had spent the allowance of replaced backends](bugs/pgx-timers-beside-their-neighbours.md), so a temporary table took over 500 ms | pgx's six timed tests are judged by a run of their own |
 | 8 | 5b36681 | `TestWhatOnlyTheServerCanTell` | The test: it wanted a role's name without the quotes that its client prints | f9d920c |
 | 8 | 5b36681 | "reads with another's feature" of `TestTheAppMixCatchesAnotherSessionsState` | The test: five sessions are given a feature, which half of them have anyway, and under 2% of reads show it. Most runs found 3 or 4 violations, and this one none | They are given all five features. Eight runs beside load found 14 to 22 |
-| 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | Unknown: [its subscriber lacked two rows](bugs/subscriber-lacks-rows-after-a-switch-back.md). All else passed, in 29 minutes | None |
+| 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | [The crash came in a table's first synchronization](bugs/failover-strands-a-first-sync.md), whose slot the new primary lacked. All else passed, in 29 minutes | None |
 
 Run 9, of ba5f865, had the machine to itself from its fault tests on, and passed in 30 minutes. Of the 47 open cases, all but `nologin_ends_idle_session` showed their bug. Nothing had been done to fix that one, so it stays open.
 
