@@ -10,7 +10,7 @@ import (
 // then chooses rows by what was stored: in a table, a setting or a trigger's row.
 
 // FreshUse is a set of ways in which a statement takes part in that.
-type FreshUse uint8
+type FreshUse uint16
 
 const (
 	// StoresClock means that it may put the time into a row or a setting.
@@ -27,6 +27,10 @@ const (
 	ChoosesByParameters
 	// ChoosesUnseen means that neither its text nor its reply names the rows that it chooses, as it may by a setting.
 	ChoosesUnseen
+	// RanksNumbers is RanksFresh for a column that has an id only if a write has put one there.
+	RanksNumbers
+	// StoresAsGiven means that it puts an id only into the column whose default makes that.
+	StoresAsGiven
 )
 
 // wallClocks read the time without being of TransactionTime.
@@ -163,10 +167,17 @@ func (w *walker) chanceInValues(tree *pg.Node) (flags Flags) {
 func (r *treeReader) noteTimes(n *treeNode) {
 	n.ofTime = n.ofTime || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofTime })
 	chooses := r.node.kind() == ofFunction || r.node.kind() == ofRelation && (r.node.slot() == actRead || r.node.slot() >= firstPolicySlot)
-	if n.ofID = n.ofID || slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID }); chooses && r.node.key() >= firstUserOID && n.isTest &&
-		slices.ContainsFunc(n.args, func(arg treeNode) bool { return arg.ofID && (!n.equates || !arg.isColumn()) }) {
-		r.link(r.node, ranksFresh)
+	if n.ofID {
+		n.ranks = []nodeID{r.rankOf(*n)}
 	}
+	for _, arg := range n.args {
+		n.ranks = append(n.ranks, arg.ranks...)
+		for i := 0; chooses && r.node.key() >= firstUserOID && n.isTest && (!n.equates || !arg.isColumn()) && i < len(arg.ranks); i++ {
+			r.link(r.node, arg.ranks[i])
+		}
+	}
+	slices.Sort(n.ranks)
+	n.ranks = slices.Compact(n.ranks)
 	if !chooses || !n.ofTime || !n.isTest {
 		return
 	}
@@ -232,5 +243,11 @@ func (w *walker) freshUse() (use FreshUse) {
 	case len(w.Sequences) > 0 || w.top.MakesUUID:
 		use = StoresFresh
 	}
-	return use | w.reached.fresh
+	for _, column := range w.reached.ranked {
+		use |= w.catalog.rankingOf(column)
+	}
+	if use |= w.reached.fresh; w.storesAsGiven() {
+		use |= StoresAsGiven
+	}
+	return use
 }

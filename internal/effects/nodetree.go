@@ -29,8 +29,11 @@ type treeNode struct {
 	isCast          bool
 	isTest          bool // an operator that gives a truth value
 	ofTime          bool // it is a column of times, or computed from one
-	ofID            bool // the same for integers and UUIDs, any of which may be generated
+	ofID            bool // it is a column of integers or UUIDs, any of which may be generated
 	equates         bool // the operator is = or <>
+
+	source, number, levelsUp int      // of a column; source counts in its query's tables from 1
+	ranks                    []nodeID // see rankOf; for each column of ids from which it is computed
 }
 
 // Values of CmdType and OIDs of types, which all supported versions share.
@@ -67,8 +70,9 @@ type treeReader struct {
 	*loader
 	text      string
 	node      nodeID
-	relations []uint32 // all that the tree reads
-	defaults  bool     // a DEFAULT was seen in place of a value
+	relations []uint32    // all that the tree reads
+	defaults  bool        // a DEFAULT was seen in place of a value
+	queries   []*treeNode // those that are being read, from the outside in
 
 	regclasses int // the constants of that type, other than nextval's
 }
@@ -119,6 +123,10 @@ func (r *treeReader) value(first string, into *[]treeNode) {
 
 func (r *treeReader) object() treeNode {
 	n := treeNode{tag: r.token()}
+	if n.tag == "QUERY" {
+		r.queries = append(r.queries, &n)
+		defer func() { r.queries = r.queries[:len(r.queries)-1] }()
+	}
 	for field := r.token(); field != "}" && field != ""; field = r.token() {
 		if field[0] == ':' {
 			r.field(&n, field[1:], r.token())
@@ -200,8 +208,12 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		n.command = int(parseOID(value))
 	case "resultRelation":
 		n.target = int(parseOID(value))
+	case "varno":
+		n.source = int(parseOID(value))
+	case "varlevelsup":
+		n.levelsUp = int(parseOID(value))
 	case "varattno":
-		if value == columnCmin || value == columnCmax {
+		if n.number, _ = strconv.Atoi(value); value == columnCmin || value == columnCmax {
 			r.flag(r.node, PrimaryOnly)
 		}
 	case "hasForUpdate":

@@ -36,6 +36,11 @@ var otherCatalogs = []uint64{2613, 2619, 3429, 6000}
 // The most tables among a Statement's RestsOn and WritesTo. A name has one for each tenant's schema.
 const mostRestedOn, mostWrittenTo = 1024, 16
 
+// WritesElsewhere reports whether a statement may change tables beyond its WritesTo, or have later ones do so.
+func (st *Statement) WritesElsewhere() bool {
+	return st.Unseen || st.Flags&Defines == Defines || len(st.WritesTo) >= mostWrittenTo
+}
+
 // These nodes are in no unit. Reaching one says something of a statement.
 var (
 	readsCatalogs     = databaseUnit.at(5)
@@ -62,6 +67,7 @@ type reached struct {
 	statistics, hidesText             bool
 	fresh                             FreshUse
 	written                           []TableChanges
+	ranked                            []nodeID
 }
 
 var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}
@@ -90,6 +96,10 @@ func (r *reached) note(id nodeID) (done bool) {
 	case ranksFresh:
 		r.fresh |= RanksFresh
 	default:
+		if id.ranksColumn() {
+			r.ranked = append(r.ranked, id)
+			return true
+		}
 		if id.kind() == ofRelation && id.slot() >= actInsert && id.slot() <= actTruncate && len(r.written) < mostWrittenTo {
 			r.written = append(r.written, TableChanges{OID: uint32(id.key()), Changes: actionChanges[id.slot()]})
 		}
@@ -192,19 +202,37 @@ func (w *walker) readsServerState(reads []tableRead) bool {
 	return false
 }
 
-// storesStatistics is for a statement that reaches readsStatistics. A computed name reaches every view, so beside one only a call in code counts.
-func (w *walker) storesStatistics() (called bool) {
+// storesStatistics is for a statement that reaches readsStatistics. A name that is all computed reaches every view, so one that only it leads to does not count.
+func (w *walker) storesStatistics() bool {
 	if !slices.Contains(w.names, hole) {
 		return true
 	}
-	isReading := func(id nodeID) bool {
-		u := w.catalog.unit(id)
-		return id.kind() == ofFunction && u != nil && u.node(id) != nil && slices.Contains(u.node(id).Uses, readsStatistics)
-	}
-	w.follow(w.Uses, func(n *node, f *facts) {
-		called = called || n.ID.kind() == ofBody && slices.ContainsFunc(f.Uses, isReading)
+	met := w.reached
+	defer func() { w.reached = met }()
+	var bodies []nodeID
+	w.follow(w.Uses, func(n *node, _ *facts) {
+		if n.ID.kind() == ofBody {
+			bodies = append(bodies, n.ID)
+		}
 	})
-	return called || slices.ContainsFunc(w.Uses, isReading)
+	w.reached = reached{}
+	w.reach(append(bodies, w.spelt()...), func(n *node) ([]nodeID, bool) {
+		f := w.factsOf(n)
+		if f == nil {
+			return nil, false
+		}
+		return f.spelt(), true
+	})
+	return w.reached.statistics
+}
+
+// spelt returns the Uses that are more than Guessed.
+func (f *facts) spelt() []nodeID {
+	guesses := map[nodeID]int{}
+	for _, id := range f.Guessed {
+		guesses[id]++
+	}
+	return slices.DeleteFunc(slices.Clone(f.Uses), func(id nodeID) bool { guesses[id]--; return guesses[id] >= 0 })
 }
 
 // gatherLeaning adds that of all which the statement sets off, other than by the policies of some tables.

@@ -98,6 +98,7 @@ type walker struct {
 	inDDL         bool
 	leadsToTables bool           // see noteOtherTables
 	textInSight   bool           // see splicesInSight
+	valuesGiven   bool           // see givesValues
 	fillsTable    bool           // that DDL is CREATE TABLE AS
 	conditions    []*pg.A_Expr   // see noteCondition
 	inCondition   bool           // the statement is the SELECT of one
@@ -136,6 +137,7 @@ func (w *walker) run(src *source) bool {
 		if w.statement(tree); w.top != nil {
 			w.listTables(tree)
 			w.noteReturning(tree)
+			w.valuesGiven = w.givesValues(tree)
 		}
 		w.noteDependency(tree)
 		w.settleColumns()
@@ -241,7 +243,9 @@ func (w *walker) act(schema, name string, actions ...action) []*relation {
 	}
 	for _, r := range found {
 		for _, a := range actions {
-			w.use(r.Actions[a])
+			if w.use(r.Actions[a]); strings.Contains(name, hole) && !strings.HasPrefix(name, "pg_") {
+				w.Guessed = append(w.Guessed, r.Actions[a])
+			}
 		}
 	}
 	return found

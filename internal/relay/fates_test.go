@@ -75,7 +75,7 @@ var fates = []struct {
 	{safelyLost, `txn: values caughtUp hadError answeredTo listed firstJudged ran;
 		tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
 		dependencies: weakest sight tables restarting mayHold firstResting writesBefore suspended suspendedIn lastRowsOwed;
-		freshStores: uses tables disguised; comparison: owesComparison comparisonRefresh hasGuard replayedNames`, "they serve a replay"},
+		freshStores: uses tables disguised copied; comparison: owesComparison comparisonRefresh hasGuard replayedNames`, "they serve a replay"},
 	{safelyLost, `proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; quarantine: heldAt lastHold holdFor waitedBefore vouchedBy owesRound;
 		draws: round heldFor showsNone late`, "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape;

@@ -1,12 +1,17 @@
 package relay
 
-import "holdfast/internal/effects"
+import (
+	"math"
+
+	"holdfast/internal/effects"
+)
 
 // freshStores is where an attempt may have put values that a replay would make anew. Each table has a bit, which several may share.
 type freshStores struct {
 	uses      effects.FreshUse
 	tables    uint64
 	disguised uint64 // those in which any column may have one
+	copied    uint64 // those in which an id may have got into another column
 }
 
 // settingsBit stands for the settings, as if they were a table.
@@ -26,6 +31,11 @@ func (f *freshStores) add(st *effects.Statement) {
 	if f.uses |= st.Fresh; st.Fresh&effects.StoresFresh != 0 {
 		f.tables |= tableBits(st.WritesTo, nil)
 	}
+	if st.WritesElsewhere() {
+		f.copied = math.MaxUint64
+	} else if st.Fresh&effects.StoresAsGiven == 0 {
+		f.copied |= tableBits(st.WritesTo, nil)
+	}
 	if st.Fresh&effects.DisguisesFresh != 0 {
 		f.disguised |= tableBits(st.WritesTo, st.Sets)
 	}
@@ -34,7 +44,8 @@ func (f *freshStores) add(st *effects.Statement) {
 // addBoundTime is for a statement that is given a parameter such as 'now'.
 func (f *freshStores) addBoundTime(st *effects.Statement) {
 	if st.Flags&effects.Writes != 0 {
-		f.uses, f.tables = f.uses|effects.StoresClock, f.tables|tableBits(st.WritesTo, nil)
+		bits := tableBits(st.WritesTo, nil)
+		f.uses, f.tables, f.copied = f.uses|effects.StoresClock, f.tables|bits, f.copied|bits
 	}
 }
 
@@ -45,7 +56,8 @@ func restsOnAny(bits uint64, st *effects.Statement, tables []effects.TableChange
 
 // rankedBy reports whether such a statement may choose rows by the size of one of those values.
 func (f *freshStores) rankedBy(st *effects.Statement, tables []effects.TableChanges) bool {
-	return st.Fresh&effects.RanksFresh != 0 && restsOnAny(f.tables, st, tables)
+	return st.Fresh&effects.RanksFresh != 0 && restsOnAny(f.tables, st, tables) ||
+		st.Fresh&effects.RanksNumbers != 0 && restsOnAny(f.tables&f.copied, st, tables)
 }
 
 // mayMislead reports whether they may have a write do something else with the same reply.

@@ -18,6 +18,7 @@ create table counted@ (id int); create table stamped@ (id serial primary key, at
 create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
 create view first@ as select * from stamped@ where id < 3; create view ones@ as select * from stamped@ where v = 1;
 create view spelt@ as select * from stamped@ where v::text = '1'; create view matched@ as select * from stamped@ where id::text ~ '1';
+create view stocked@ as select * from stamped@ where v > 0; create view joined@ as select v from source@, stamped@ s where n > 0 and exists (select from target@ where s.id > 0);
 create table renumbered@ (id int primary key, n int); insert into renumbered@ values (1), (2);
 create function renumber@() returns trigger language plpgsql as $$ begin select 1, new.n into new.n, new.id; return new; end $$;
 create trigger t before update on renumbered@ for each row execute function renumber@();
@@ -80,6 +81,10 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"another's row could make up for its own in that view", "", stamp + "delete from first@", stamp, notReplayed},
 		{"a view only equates", "", stamp + "insert into target@ select max(v) from ones@", "", replayed},
 		{"a view equates a number's text", "", stamp + "insert into target@ select max(v) from spelt@", "", replayed},
+		{"a view ranks a plain number", "", stamp + "update stocked@ set v = v + 1; update stocked@ set v = 4", "", replayed},
+		{"it has drawn an id for that column", "", "insert into stamped@ (v) values (nextval('stamped@_id_seq')); update stocked@ set v = 4", "", notReplayed},
+		{"it has copied one there", "", stamp + "update stamped@ set v = id; update stocked@ set v = 4", "", notReplayed},
+		{"a view's subquery ranks an id", "", stamp + "insert into target@ select max(v) from joined@", "", notReplayed},
 		{"a view matches an id's text", "", stamp + "insert into target@ select max(v) from matched@", "", notReplayed},
 		{"a random setting chooses rows", "", drawn + "delete from source@ where id = current_setting('app.lot')::int", "", notReplayed},
 		{"it is only stored", "", drawn + "update source@ set n = current_setting('app.lot')::int where id = 1", "", replayed},
@@ -88,6 +93,7 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"a generated column is that key", "", "update derived@ set n = 9 where n = (select max(id) - 1 from source@) returning id", late, notReplayed},
 		{"a reading of statistics", "", "insert into target@ select tuple_count from pgstattuple('source@')", "", notReplayed},
 		{"one through a view", "", "insert into target@ table pages", "", notReplayed},
+		{"one through a view, beside a computed name", "", "do $$ begin execute format('insert into %I table pages', lower('target@')); end $$", "", notReplayed},
 		{"one in computed SQL", "", "do $$ begin execute format('insert into target@ select pg_relpages(%L)', lower('source@')); end $$", "", notReplayed},
 		{"a comment", "", "insert into target@ values (length(obj_description('source@'::regclass)))", "comment on table source@ is 'new'", notReplayed},
 		{"the catalog, beside a new row", "", "insert into target@ values (length(obj_description('source@'::regclass)))", late, replayed},

@@ -3,7 +3,6 @@
 Steps: a block stores a count from pg_stat_statements, beside a function that computes a name in dynamic SQL.
 The primary dies, and the block commits. With CONTROL=1 there is no failover.
 Expected: the first count is stored, or the COMMIT fails and nothing is.
-Today: the COMMIT succeeds with the new primary's count.
 """
 
 import os

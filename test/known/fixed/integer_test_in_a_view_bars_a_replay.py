@@ -3,8 +3,6 @@
 Steps: a block inserts a row with a serial id, and updates another through a view with WHERE stock > 0. The primary dies.
 With CONTROL=1 the view equates the column.
 Expected: COMMIT.
-Today: 40001.
-Cause: any integer column of a stored tree is taken for an id (noteTimes in effects/fresh.go).
 """
 
 import os
