@@ -90,7 +90,7 @@ After listening again, the hub asks whether any later commit may have notified. 
 
 A commit that survived while its notification was still waiting for the standbys at first ended the listeners. About 1 in 100 of the `app` mix's transactions notifies, so at peak that is likely in any crash.
 Where the text or the parameters show every notification, the closing statement now also writes them to the WAL, in the same call. A trigger's cannot be known, nor one from a query over a table.
-A WAL message does not show its database, and any role can write one. So a copy counts only if its transaction changed rows in the listeners' database.
+A WAL message does not show its database, and any role can write one. So a copy counts only if its transaction changed rows in the listeners' database, or [a proxy has sealed it](bugs/ordinary-commits-end-listeners.md).
 
 On 12 proxies with 10 ms round trips, most hubs were still refused, and no log said why. We found two causes by reading. Such commits can keep their lock taken all the time, so that no ping proves anything and the position grows too old.
 And one that queued for that lock wrote its copy before the position. The search now starts 2 MB before the fork, and widens. It has not been measured there again.

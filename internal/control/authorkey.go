@@ -1,6 +1,9 @@
 package control
 
-import "crypto/sha256"
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+)
 
 // AuthorKey signs the Author in a token, since any role can log what looks like a marker. All proxies of a cluster have the same.
 type AuthorKey [16]byte
@@ -19,6 +22,15 @@ func (k AuthorKey) Sign(token []byte) {
 	sum := sha256.Sum256(append(append(text[:0], k[:]...), token[SecretDigits:]...))
 	TokenDigits.Encode(digits[:], sum[:10])
 	copy(token[signatureStart:signatureEnd], digits[:])
+}
+
+// Seal vouches that a proxy has copied those notifications in that database.
+func (k AuthorKey) Seal(database string, notifications []byte) []byte {
+	const size = 16
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(append([]byte(database), 0))
+	mac.Write(notifications)
+	return mac.Sum(nil)[:size]
 }
 
 // Signed reports whether Sign has made the token.

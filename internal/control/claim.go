@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"slices"
 
 	"holdfast/internal/probe"
@@ -23,6 +24,8 @@ type Claim struct {
 	Heard uint32 `json:",omitempty"`
 	// TakesCopies says that it has had all or none of each transaction's, and so can be given the rest.
 	TakesCopies bool `json:",omitempty"`
+	// Key proves the seals of those copies.
+	Key *AuthorKey `json:",omitempty"`
 	// Until is the end of the new primary's WAL at some time after that other began to listen, or zero.
 	Until LSN `json:",omitempty"`
 }
@@ -63,6 +66,8 @@ type Event struct {
 	XID           uint32 // of a commit
 	Assurance     Assurance
 	Notifications []byte // all that it sent, as NotificationResponses; nil if that is not known
+	SealedIn      string // the database that their copy names, or empty
+	Seal          []byte // as from AuthorKey.Seal, unless the copy is forged
 
 	PID   uint32               // of a backend that has listed its locks
 	Locks []probe.AdvisoryLock // nil if there were too many
@@ -87,6 +92,9 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 		refusal = "too much has been logged since its backend was last heard from"
 	}
 	for _, e := range events {
+		if e.Database == "" && c.Key != nil && e.SealedIn != "" && hmac.Equal(e.Seal, c.Key.Seal(e.SealedIn, e.Notifications)) {
+			e.Database = e.SealedIn
+		}
 		switch {
 		case e.End <= c.Since.LSN:
 		case e.Kind == GapEvent:
@@ -120,8 +128,8 @@ func (c *Claim) lacksCopies(e Event, forked bool) string {
 		return "the new primary may have notified before the proxy listened again"
 	case e.Notifications == nil:
 		return "a commit may have notified without a copy: a direct connection's, autovacuum's, or one that ran such code"
-	case e.Database == "": // any role can write a copy, so only rows tell in which database
-		return "a commit has notified and changed no row"
+	case e.Database == "": // any role can write a copy, so only rows or a seal tell in which database
+		return "a commit has notified and changed no row, and its copy does not prove its database"
 	case !c.TakesCopies || c.Heard == 0 && c.UpTo == 0:
 		return "the proxy may have had some of a commit's notifications"
 	}

@@ -3,7 +3,8 @@ package probe
 // SignOff ends the notifications that Sign has begun. Its payload is SignOffPrefix and the transaction's xid.
 const SignOff = `select pg_catalog.pg_notify('` + SenderChannel + `', pg_catalog.concat('` + SignOffPrefix + `', pg_catalog.pg_current_xact_id()))`
 
-// NotificationsRecord begins a transactional WAL message. All of its transaction's NotificationResponses follow, in hex.
+// NotificationsRecord begins a transactional WAL message. All of its transaction's NotificationResponses follow, in hex. After a space
+// each come its database's name and a seal, in hex too. Commit e453cbd writes neither, and stops reading at the space.
 const NotificationsRecord = "notified:"
 
 // SignOffWithRecord also writes one, from the text $1.

@@ -314,13 +314,14 @@ func (s *Session) executed(e *expect) {
 	if s.flagsOf(st)&effects.Opaque != 0 {
 		w.opaque = true
 	}
+	w.holdings.copies.noteSuccess(st, w.savepoint)
 	switch st.Kind {
 	case effects.Savepoint:
 		w.follow(st)
 	case effects.Release, effects.RollbackTo:
-		w.follow(st)
+		found := w.follow(st)
 		if s.followSavepoint(st, int(e.changes)); st.Kind == effects.RollbackTo {
-			w.holdings.copies.noteRollbackTo()
+			w.holdings.copies.noteRollbackTo(w.savepoint, found)
 		}
 	case effects.DiscardAll:
 		s.discardAll()

@@ -3,7 +3,7 @@ package relay
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -20,9 +20,11 @@ const mostCopied = 8 << 10
 
 // copies is the notifications of a transaction.
 type copies struct {
-	expected, known int    // statements that notify by their own text
-	doubted         bool   // some may have been undone
-	messages        []byte // as a listener gets them
+	expected, known int        // statements that notify by their own text
+	unfinished      int        // executions of them that have been sent and have not succeeded
+	within          *savepoint // the innermost under which the latest has succeeded
+	doubted         bool       // some may have been undone
+	messages        []byte     // as a listener gets them
 }
 
 func (c *copies) note(st *effects.Statement) {
@@ -31,8 +33,28 @@ func (c *copies) note(st *effects.Statement) {
 	}
 }
 
-// noteRollbackTo follows one that has succeeded.
-func (c *copies) noteRollbackTo() { c.doubted = c.doubted || c.expected+c.known > 0 }
+// noteRun follows a statement that is being executed.
+func (c *copies) noteRun(st *effects.Statement) {
+	if st.Needs&effects.Notifies != 0 {
+		c.unfinished++
+	}
+}
+
+// noteSuccess follows a statement that has succeeded under that savepoint.
+func (c *copies) noteSuccess(st *effects.Statement, within *savepoint) {
+	if st.Needs&effects.Notifies != 0 {
+		c.unfinished, c.within = c.unfinished-1, within
+	}
+}
+
+// noteRollbackTo follows one that has succeeded. It undoes no notification if its savepoint is known to be younger than all.
+func (c *copies) noteRollbackTo(to *savepoint, found bool) {
+	younger := found && to.name != anySavepoints && c.unfinished == 0
+	for older := c.within; younger && older != nil; older = older.outer {
+		younger = older != to
+	}
+	c.doubted = c.doubted || !younger && c.expected+c.known > 0
+}
 
 // copyNotification follows the first execution of a statement that notifies. types are those that its parameters were given.
 func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, types []uint32, lexing effects.Lexing) {
@@ -60,10 +82,12 @@ func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, typ
 	c.messages = append(c.messages, msg...)
 }
 
-// record returns nil unless the copies are all of the transaction's notifications.
-func (l *leftBehind) record() []byte {
+// copiesRecord returns nil unless the copies are all of the transaction's notifications.
+func (s *Session) copiesRecord() []byte {
+	l := &s.w.holdings
 	if c := &l.copies; c.known > 0 && c.known == c.expected && !c.doubted && l.unsure&control.NoNotification == 0 {
-		return hex.AppendEncode(nil, c.messages)
+		database := s.class.db.name
+		return fmt.Appendf(nil, "%x %x %x", c.messages, database, s.r.cfg.AuthorKey.Seal(database, c.messages))
 	}
 	return nil
 }

@@ -85,6 +85,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	for i := range stmts {
 		st := &stmts[i]
+		w.holdings.copies.noteRun(st)
 		if w.noteSent(st, s.flagsOf(st)); w.skips(st) {
 			continue
 		}

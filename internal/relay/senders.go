@@ -45,7 +45,7 @@ func (s *Session) endNotifications() {
 	if s.w.flags&effects.Deferred != 0 {
 		s.run(sqlFireDeferred, closing)
 	}
-	if record := s.w.holdings.record(); record != nil {
+	if record := s.copiesRecord(); record != nil {
 		s.run(sqlSignOffWithRecord, closing, record)
 	} else {
 		s.run(sqlSignOff, closing)

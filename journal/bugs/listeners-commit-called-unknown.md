@@ -1,7 +1,7 @@
 # A listener's commit is called unknown, though it is known
 
-Status: fixed
-Cases: `listeners_reading_block_commits_without_news`
+Status: partly fixed
+Cases: `listeners_reading_block_commits_without_news`, `listeners_commit_lacks_its_news` (open)
 
 **Found by** the tester of listeners, a model: 10 times in a check of clients' records with 10 failovers. A block got the tag `COMMIT`, then 08007, and then FATAL 08006.
 

@@ -72,6 +72,8 @@ func TestAdvisoryLocksAcrossAFailover(t *testing.T) {
 		holdingsStep{"one that waits for its notifications goes on", (*holdingsRig).busyListener},
 		holdingsStep{"none gets a notification that was rolled back after an error", (*holdingsRig).undoneNotification},
 		holdingsStep{"a commit with open savepoints has its copies", (*holdingsRig).openSavepoints},
+		holdingsStep{"so has one that only notifies", (*holdingsRig).onlyNotifies},
+		holdingsStep{"and one that undoes later work", (*holdingsRig).undoesLaterWork},
 	)
 }
 
@@ -522,6 +524,38 @@ func (r *holdingsRig) openSavepoints(t *testing.T) {
 			"begin", "savepoint s", "insert into log values ('b')", "savepoint t", "notify "+channel+", 'nested'", "commit")
 	})
 	wantNotification(t, listener, "nested") // so its proxy, which may have been late, is listening again
+	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
+	wantNotification(t, listener, "next")
+}
+
+// The first is of another database, which the WAL does not show either.
+func (r *holdingsRig) onlyNotifies(t *testing.T) {
+	pgtest.Exec(t, r.DSN(1), "create database elsewhere")
+	elsewhere := pgtest.Connect(t, strings.Replace(r.DSN(1), "/app", "/elsewhere", 1))
+	elsewhere.Exec(t, "notify early")
+	listener, channel := r.listenerBehind(t, func(channel string) {
+		elsewhere.Exec(t, "notify "+channel+", 'elsewhere'")
+		_, err := r.session(t, 1).Must("Query notify " + channel + ", 'simple' | Run select pg_notify($1, $2) <- " + channel + " extended | Sync")
+		testkit.Must(t, err)
+	})
+	r.wantCopies(t, listener, channel, "simple", "extended")
+}
+
+func (r *holdingsRig) undoesLaterWork(t *testing.T) {
+	listener, channel := r.listenerBehind(t, func(channel string) {
+		c := r.session(t, 1, "begin", "insert into log values ('a')", "savepoint s", "notify "+channel+", 'kept'", "savepoint s")
+		wantFailure(t, c, "select 1/0", "ERROR 22012")
+		c.Exec(t, "rollback to s", "notify "+channel+", 'too'", "commit")
+	})
+	r.wantCopies(t, listener, channel, "kept", "too")
+}
+
+// wantCopies checks that the listener gets those notifications and no more, and goes on.
+func (r *holdingsRig) wantCopies(t *testing.T, listener *pgx.Conn, channel string, payloads ...string) {
+	t.Helper()
+	for _, payload := range payloads {
+		wantNotification(t, listener, payload) // so its proxy, which may have been late, is listening again
+	}
 	pgtest.Exec(t, r.DSN(1), "notify "+channel+", 'next'")
 	wantNotification(t, listener, "next")
 }

@@ -66,7 +66,7 @@ func (s *Services) readEvents(ctx context.Context, from, to control.LSN) ([]cont
 		return nil, err
 	}
 	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
-	r := eventReader{assurances: map[uint32]control.Assurance{}, copies: map[uint32][]byte{}}
+	r := eventReader{assurances: map[uint32]control.Assurance{}, copies: map[uint32]notificationsRecord{}}
 	if err := tx.QueryRow(ctx, `select json_object_agg(oid, datname) from pg_database`).Scan(&r.databases); err != nil {
 		return nil, err
 	}
@@ -85,24 +85,37 @@ func (s *Services) readEvents(ctx context.Context, from, to control.LSN) ([]cont
 
 // eventReader takes the rows of eventsQuery.
 type eventReader struct {
-	databases  map[string]string            // by OID
-	assurances map[uint32]control.Assurance // of the transactions that have yet to commit
-	copies     map[uint32][]byte            // of their notifications
+	databases  map[string]string              // by OID
+	assurances map[uint32]control.Assurance   // of the transactions that have yet to commit
+	copies     map[uint32]notificationsRecord // of their notifications
 	events     []control.Event
+}
+
+// notificationsRecord is a probe.NotificationsRecord.
+type notificationsRecord struct {
+	messages []byte
+	database string
+	seal     []byte
 }
 
 // databaseName is empty unless the name is sure to be spelt as clients spell it.
 func (r *eventReader) databaseName(oid string) string {
-	if name := r.databases[oid]; len(name) < 63 && !strings.ContainsFunc(name, func(c rune) bool { return c > '~' }) {
+	if name := r.databases[oid]; isPlainName(name) {
 		return name
 	}
 	return ""
 }
 
+func isPlainName(name string) bool {
+	return len(name) < 63 && !strings.ContainsFunc(name, func(c rune) bool { return c > '~' })
+}
+
 func (r *eventReader) read(kind string, e control.Event, detail string) error {
 	switch {
 	case strings.HasPrefix(kind, "COMMIT"):
-		e.Database, e.Assurance, e.Notifications = r.databaseName(detail), r.assurances[e.XID], r.copies[e.XID]
+		copies := r.copies[e.XID]
+		e.Database, e.Assurance = r.databaseName(detail), r.assurances[e.XID]
+		e.Notifications, e.SealedIn, e.Seal = copies.messages, copies.database, copies.seal
 		if delete(r.assurances, e.XID); e.Assurance == control.FullAssurance {
 			return nil
 		}
@@ -139,9 +152,19 @@ func cutPayload(description, start string) (string, bool) {
 
 // readCopies reports whether a message is a probe.NotificationsRecord. It keeps none that is malformed, since listeners get those bytes.
 func (r *eventReader) readCopies(xid uint32, description string) bool {
-	digits, is := cutPayload(description, probe.NotificationsRecord)
-	messages, _ := hex.DecodeString(digits)
-	for rest := messages; is && len(rest) > 0; {
+	record, is := cutPayload(description, probe.NotificationsRecord)
+	if !is {
+		return false
+	}
+	var fields [3][]byte
+	for i, digits := range strings.SplitN(record, " ", len(fields)) {
+		fields[i], _ = hex.DecodeString(digits)
+	}
+	messages, database, seal := fields[0], string(fields[1]), fields[2]
+	if !isPlainName(database) {
+		database = ""
+	}
+	for rest := messages; len(rest) > 0; {
 		var n pgproto3.NotificationResponse
 		size := wire.Size(rest)
 		if size < wire.HeaderSize+4 || size > len(rest) || n.Decode(rest[wire.HeaderSize:size]) != nil || !utf8.ValidString(n.Channel+n.Payload) {
@@ -151,10 +174,10 @@ func (r *eventReader) readCopies(xid uint32, description string) bool {
 			break
 		}
 		if rest = rest[size:]; len(rest) == 0 {
-			r.copies[xid] = messages
+			r.copies[xid] = notificationsRecord{messages, database, seal}
 		}
 	}
-	return is
+	return true
 }
 
 // readLocks reports whether a message is a probe.LocksRecord.
