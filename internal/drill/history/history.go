@@ -114,6 +114,7 @@ type Op struct {
 	// Unjudgeable says that it commits by itself, out of any proxy's sight.
 	Unjudgeable bool
 	Holds       bool // its session had a lock, a cursor or a LISTEN, whose loss ends it with 08006
+	Listens     bool // it had a LISTEN
 	Dropped     bool // the session's connection did not outlive it
 }
 

@@ -148,7 +148,9 @@ func (i *Impact) countDrop(op *history.Op, code string, lostProxy bool) {
 	case op.Dropped && lostProxy:
 		i.DroppedWithProxy++
 	case lostState(op, code):
-		i.DroppedWithState++
+		if i.DroppedWithState++; op.Listens {
+			i.DroppedListeners++
+		}
 	case op.Dropped:
 		i.Dropped++
 	}

@@ -56,6 +56,7 @@ func (r *Report) addTotals(shard *Report) {
 	r.Dropped += shard.Dropped
 	r.DroppedWithProxy += shard.DroppedWithProxy
 	r.DroppedWithState += shard.DroppedWithState
+	r.DroppedListeners += shard.DroppedListeners
 	r.Reads += shard.Reads
 	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads

@@ -63,7 +63,11 @@ type Impact struct {
 	DroppedWithProxy int            `json:"dropped_with_their_proxy"`
 	// DroppedWithState counts those that got 08006 for a session advisory lock, a held cursor or a LISTEN.
 	DroppedWithState int `json:"dropped_with_their_state"`
+	DroppedListeners int `json:"dropped_listeners"` // of those
 }
+
+// DroppedHolders is the rest of DroppedWithState.
+func (i *Impact) DroppedHolders() int { return i.DroppedWithState - i.DroppedListeners }
 
 // Fault is an injected fault, with its impact until the next one.
 type Fault struct {

@@ -96,6 +96,25 @@ func TestClientsOfALostProxyAreCountedApart(t *testing.T) {
 	}
 }
 
+func TestHoldersAndListenersAreCountedApart(t *testing.T) {
+	record := outage()
+	record.Faults = []history.Fault{{Name: "crash-primary", Start: 2 * time.Second, End: 3 * time.Second}}
+	for i, listens := range []bool{false, true, true} {
+		id := int64(9100 + i)
+		record.Ops = append(record.Ops, history.Op{
+			ID: id, Alive: ms, Due: 3500 * ms, Sent: 3500 * ms, Done: 3501 * ms, Outcome: history.Refused, Dropped: true, Holds: true, Listens: listens,
+		})
+		record.Failures[id] = history.Failure{Code: "08006"}
+	}
+	r := Build(record)
+	if kind := r.faultKinds()[0]; kind.Dropped != 0 || kind.Holders != 1 || kind.Listeners != 2 {
+		t.Errorf("%+v", kind)
+	}
+	if merged := Merge([]*Report{r, r}); merged.DroppedHolders() != 2 || merged.DroppedListeners != 4 {
+		t.Errorf("merged %+v", merged.Impact)
+	}
+}
+
 func TestShardsMergeThroughFiles(t *testing.T) {
 	broken := outage()
 	broken.After.Pings = broken.After.Pings[1:]

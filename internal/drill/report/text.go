@@ -19,8 +19,11 @@ func (r *Report) figures() []figure {
 	if r.DroppedWithProxy > 0 {
 		dropped += fmt.Sprintf(", and %d with their own proxy", r.DroppedWithProxy)
 	}
-	if r.DroppedWithState > 0 {
-		dropped += fmt.Sprintf(", and %d with a lock, a cursor or a LISTEN", r.DroppedWithState)
+	if n := r.DroppedHolders(); n > 0 {
+		dropped += fmt.Sprintf(", and %d with a lock or a cursor", n)
+	}
+	if r.DroppedListeners > 0 {
+		dropped += fmt.Sprintf(", and %d with a LISTEN", r.DroppedListeners)
 	}
 	onReplicas := "not known without the proxies' console"
 	if r.ReadsCounted || r.ReplicaReads > 0 || r.Reads == 0 {
@@ -82,6 +85,7 @@ func describeVerdict(v check.Verdict) string {
 type faultKind struct {
 	Name                      string
 	Count, Failovers, Dropped int
+	Holders, Listeners        int
 	MedianWait, LongestWait   Millis
 	Errors                    string
 }
@@ -99,6 +103,8 @@ func (r *Report) faultKinds() []faultKind {
 			kind.Count++
 			kind.Failovers += f.Failovers
 			kind.Dropped += f.Dropped
+			kind.Holders += f.DroppedHolders()
+			kind.Listeners += f.DroppedListeners
 			addCounts(errors, f.Errors)
 			waits = append(waits, f.LongestWait)
 		}
@@ -113,9 +119,9 @@ func (r *Report) faultKinds() []faultKind {
 func (r *Report) WriteText(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if len(r.Faults) > 1 {
-		fmt.Fprintln(out, "Fault\tTimes\tFailovers\tLongest wait: median\tworst\tDropped\tErrors")
+		fmt.Fprintln(out, "Fault\tTimes\tFailovers\tLongest wait: median\tworst\tDropped\tHolders\tListeners\tErrors")
 		for _, k := range r.faultKinds() {
-			fmt.Fprintf(out, "%s\t%d\t%d\t%v\t%v\t%d\t%s\n", k.Name, k.Count, k.Failovers, k.MedianWait, k.LongestWait, k.Dropped, k.Errors)
+			fmt.Fprintf(out, "%s\t%d\t%d\t%v\t%v\t%d\t%d\t%d\t%s\n", k.Name, k.Count, k.Failovers, k.MedianWait, k.LongestWait, k.Dropped, k.Holders, k.Listeners, k.Errors)
 		}
 		fmt.Fprintln(out)
 	}

@@ -196,6 +196,7 @@ func (s *session) perform(kind history.Kind, truck int32, due time.Duration, sen
 	s.op = history.Op{
 		ID: t.lastID.Add(1), Kind: kind, Truck: truck, Session: int32(s.index), Address: uint16(s.address),
 		Due: due, Sent: t.Now(), Alive: s.alive, Logins: s.logins, Hazard: s.duty.hazard, Holds: s.duty.hazard.Holds() || s.listensInApp(),
+		Listens: s.duty.hazard == history.Listeners || s.listensInApp(),
 	}
 	op := &s.op
 	if send == nil {
