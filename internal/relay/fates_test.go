@@ -87,7 +87,7 @@ var fates = []struct {
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered; freeText: ran unasked;
-		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known doubted messages;
+		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known unfinished within doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},
 	{summedUp, "triggers: defersNotices", "replied"},
