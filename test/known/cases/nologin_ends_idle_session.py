@@ -1,15 +1,16 @@
 """NOLOGIN ends no session that exists.
 
-Steps: a role's session runs a statement. The role is given NOLOGIN. Another proxy's clients use every backend until the role has none, for up to 60 s. Then the session writes.
+Steps: a role's session runs a statement. The role is given NOLOGIN. More roles than there are backends each open a block, until the first has none. Then the session writes.
 Expected: the write succeeds, as it does on a direct connection.
 Today: the session gets FATAL 08006 "the server no longer admits it", with no fault anywhere.
-Cause: a proxy that is over its share closes the role's last backend, and the server refuses the login for a new one (refused, in internal/relay/lookup.go).
+Cause: the proxy closes the role's last backend for those who wait, and the server refuses the login for a new one (refused, in internal/relay/lookup.go).
 With CONTROL=1 the role keeps LOGIN.
 """
 
 import os
+import threading
 
-from lib import ask, background, case, failed, within
+from lib import ask, background, begin_write, case, failed, wait_for
 
 
 def steps(db):
@@ -17,19 +18,18 @@ def steps(db):
     session.execute("SELECT pg_current_xact_id()")
     if not os.environ.get("CONTROL"):
         db.setup("ALTER ROLE clerk NOLOGIN")
-    server = db.server()
+    server, gone = db.server(), threading.Event()
 
     def work(other):
-        for _ in range(10):
-            ask(other, "SELECT pg_current_xact_id(), pg_sleep(0.02)")
+        begin_write(other)
+        gone.wait()
         other.close()
 
-    def crowded_out():
-        for client in [background(work, db.connect(proxy=1)) for _ in range(16)]:
-            client.result()
-        return ask(server, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'clerk'") == 0
-
-    within(60, crowded_out)
+    others = [background(work, other) for other in [db.connect(**db.role(f"other{i}")) for i in range(9)]]
+    wait_for(lambda: ask(server, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'clerk'") == 0, "the role has kept a backend")
+    gone.set()
+    for other in others:
+        other.result()
     answer = ask(session, "SELECT pg_current_xact_id()")
     assert not failed(answer), f"the session got {answer}"
 
