@@ -51,6 +51,14 @@ func (a *Analyzer) ListsSettings() bool { return !a.catalog.HidesSettings }
 // Unwatched reports whether DDL on a direct connection commits unannounced, for lack of the agent's event trigger.
 func (a *Analyzer) Unwatched() bool { return a.catalog.Unwatched }
 
+// UnheardSign returns the value of probe.UnheardSign if a backend's check must compare it, and every role may.
+func (a *Analyzer) UnheardSign() string {
+	if c := a.catalog; c.Unwatched && c.TellsChanges && c.unit(bindingsUnit) != nil {
+		return c.unit(bindingsUnit).Sign
+	}
+	return ""
+}
+
 // UsesType reports whether a query rests on a user's type other than a row's, whose changes no backend's check shows.
 func (a *Analyzer) UsesType(q *Query) bool {
 	return slices.ContainsFunc(q.Names(), func(name string) bool {

@@ -137,6 +137,7 @@ var steps = []step{
 		(*loader).aggregate},
 
 	{bindingsUnit.kind(), bindingsQuery + ` order by 1, 2`, (*loader).binding},
+	{bindingsUnit.kind(), `select ` + probe.UnheardSign + ` where (` + unwatchedQuery + `)`, func(l *loader, r row) { l.units[bindingsUnit].Sign = r.text(0) }},
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},

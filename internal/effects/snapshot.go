@@ -173,6 +173,7 @@ type unit struct {
 	Wrapper    *wrapper  `json:"w,omitempty"`
 	Database   *database `json:"D,omitempty"`
 	Bindings   []binding `json:"b,omitempty"`  // by OID
+	Sign       string    `json:"sg,omitempty"` // with Bindings; see Analyzer.UnheardSign
 	Storage    uint64    `json:"F,omitempty"`  // a hash of a table's file and indexes; see definitionOf
 	Indexes    uint32    `json:"X,omitempty"`  // a hash of their names
 	Layout     *layout   `json:"G,omitempty"`  // it follows from the rest, but an older agent leaves it out

@@ -16,6 +16,23 @@ const SchemaCheck = `select ` + invalidated
 
 // FailingSchemaCheck fails where that is so. It then makes the setting that the text $1 names,
 // which no rollback undoes, and fails for as long as it is given that name.
-const FailingSchemaCheck = `select case when pg_catalog.current_setting($1, true) is not null
- or case when ` + invalidated + ` then pg_catalog.set_config($1, '', true) is not null end
+const FailingSchemaCheck = failsIf + invalidated + thenFails
+
+const (
+	failsIf = `select case when pg_catalog.current_setting($1, true) is not null
+ or case when `
+	thenFails = ` then pg_catalog.set_config($1, '', true) is not null end
  then pg_catalog.current_setting('holdfast: the schema may have changed, so this write runs again') end`
+)
+
+// UnheardSign sums up users' casts, operator classes and the names of schemas. No count of scans shows a change to those.
+const UnheardSign = `(select pg_catalog.concat(pg_catalog.sum(pg_catalog.hashtextextended(version, '0'))) from (
+ select pg_catalog.concat(oid, ' ', xmin) from pg_catalog.pg_cast where oid operator(pg_catalog.>=) '16384'
+ union all select pg_catalog.concat(oid, ' ', xmin) from pg_catalog.pg_amproc where oid operator(pg_catalog.>=) '16384'
+ union all select pg_catalog.concat(oid, ' ', nspname) from pg_catalog.pg_namespace where nspname operator(pg_catalog.!~) '^pg_') versions (version))`
+
+// These are the checks for a database without the event trigger. They also take the UnheardSign that is known, as their last text.
+const (
+	SignedSchemaCheck        = SchemaCheck + ` or ` + UnheardSign + ` operator(pg_catalog.<>) $1`
+	FailingSignedSchemaCheck = failsIf + invalidated + ` or ` + UnheardSign + ` operator(pg_catalog.<>) $2` + thenFails
+)

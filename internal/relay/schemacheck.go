@@ -18,6 +18,9 @@ var (
 	sqlSchemaCheck        = session.Own(probe.SchemaCheck)
 	sqlFailingSchemaCheck = session.Own(probe.FailingSchemaCheck, oidText)
 
+	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, oidText)
+	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, oidText, oidText)
+
 	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
 )
 
@@ -44,6 +47,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
+		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Unwatched() // see sendCheck
 		w.noteLateDraw(st)
 	}
 }
@@ -101,9 +105,18 @@ func (s *Session) checkSchema(role role) bool {
 	return true
 }
 
+// sendCheck has it also look for the changes that only the event trigger would tell. A block has a refresh for those at its end.
 func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
-	s.backend.checks.Send(st == sqlFailingSchemaCheck)
-	s.run(st, role, args...).reads = schemaChecked
+	fails := st == sqlFailingSchemaCheck
+	s.backend.checks.Send(fails)
+	switch sign := s.class.db.analyzer.UnheardSign(); {
+	case sign == "" || s.w.block: // it would keep its locks on the catalogs while its client is idle
+		s.run(st, role, args...).reads = schemaChecked
+	case fails:
+		s.run(sqlFailingSignedSchemaCheck, role, args[0], []byte(sign)).reads = schemaChecked
+	default:
+		s.run(sqlSignedSchemaCheck, role, []byte(sign)).reads = schemaChecked
+	}
 }
 
 // checkReads follows the reads that a backend has been sent together.

@@ -19,7 +19,7 @@ func (s *Session) vouched() bool {
 	db := s.class.db
 	needed, known := s.backend.checks.Needed()
 	return known && !slices.ContainsFunc(s.w.relied, func(on relied) bool {
-		return !db.refreshes.Cover(on.query, needed) || db.analyzer.ChangedSince(on.query, on.version)
+		return !db.refreshes.Cover(on.query, needed) || db.needsWholePass(on.query, needed) || db.analyzer.ChangedSince(on.query, on.version)
 	})
 }
 
@@ -54,9 +54,19 @@ func (s *Session) refreshForCheck() bool {
 
 // needRefresh has the attempt wait for a refresh, unless its names are known as they were at that one or later. It is asked again afterwards.
 func (s *Session) needRefresh(earliest schemawatch.Refresh) {
+	db := s.class.db
 	for _, on := range s.w.relied {
-		s.w.refreshAfter = max(s.w.refreshAfter, s.class.db.refreshes.Needed(on.query, earliest))
+		needed := db.refreshes.Needed(on.query, earliest)
+		if needed == 0 && db.needsWholePass(on.query, earliest) {
+			needed = db.refreshes.Request(effects.Changes{All: true})
+		}
+		s.w.refreshAfter = max(s.w.refreshAfter, needed)
 	}
+}
+
+// needsWholePass reports whether q may have met a change that nobody has announced, and that a look at its names does not find.
+func (db *database) needsWholePass(q *effects.Query, earliest schemawatch.Refresh) bool {
+	return db.analyzer.Unwatched() && !db.refreshes.CoverAll(earliest) && q.ComputesNames()
 }
 
 // mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come. The

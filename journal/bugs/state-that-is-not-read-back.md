@@ -1,7 +1,7 @@
 # Some state was not read back, or was known late
 
 Status: open
-Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`, `cast_changed_without_the_trigger`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
+Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
 
 **Found by** the developers, as what their fixes leave. The tester of session state, a model, reproduced each.
 
@@ -12,7 +12,7 @@ Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`, `cast_change
 | A held cursor gave its old output for 0.1 s after a reload | Only the agent's poll found the reload | A `FETCH` has a backend show the settings that shape its columns | A round trip, as directly, if it has dates, intervals, floats or `bytea` |
 | Without the event trigger, a domain's old definition stood for 0.1 s | [No check on the backend shows a change to a type](direct-ddl-is-known-late.md) | There, a statement that rests on a user's type first has the agent look at its names | A few milliseconds each |
 
-Immutable C code is still trusted: the server may run it when it plans, or not at all, so it has no effect to count on. A cast between built-in types that changes without the trigger is still known late. The open case `cast_changed_without_the_trigger` shows that.
+Immutable C code is still trusted: the server may run it when it plans, or not at all, so it has no effect to count on.
 
 **Tests.** Three cases are in `test/known/fixed`. See also "a real setting that code reads from a row" and "a real setting that code puts back" of `TestStateIsReadBackOrItsUseFails`, and "a kept cursor as soon as its session sees a reload" of `TestWhatOnlyTheServerCanTell`.
 
