@@ -171,6 +171,7 @@ type Statement struct {
 	Secured       bool       // a policy applies to it, so the server plans it again for each role
 	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
 	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
+	ShowsText     bool       // it may call current_query()
 	ReadsRows     bool       // it may read rows that it does not lock
 	Keepable      bool       // it calls nextval, or inserts into a table with a default whose value a replay can keep
 	Restarts      bool       // it may run TRUNCATE ... RESTART IDENTITY

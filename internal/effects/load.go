@@ -382,6 +382,7 @@ func (l *loader) trigger(r row) {
 		if r.oid(1)&bit != 0 && r.flag(5) { // deferrable foreign keys and unique constraints have such triggers too
 			if l.flag(node, Deferred); r.flag(4) {
 				l.flag(node, defersCode)
+				l.node(node).Late = append(l.node(node).Late, userNode(ofFunction, r.oid(2), functionCall))
 			}
 		}
 	}

@@ -38,6 +38,8 @@ func builtinNode(name string) nodeID {
 		return readsAnyTable
 	case name == "random", name == "random_normal", name == "timeofday":
 		return disguisesFresh
+	case name == "current_query":
+		return readsQueryText
 	case wallClocks[name]:
 		return readsWallClock
 	case builtinInputs[name] == catalogRows:

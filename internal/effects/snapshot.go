@@ -143,6 +143,7 @@ type node struct {
 	Passes    []passing `json:"ps,omitempty"`
 	OpenToAll bool      `json:"oa,omitempty"` // PUBLIC may execute the function
 	Vetoes    []nodeID  `json:"vt,omitempty"` // the functions of its BEFORE row triggers
+	Late      []nodeID  `json:"lt,omitempty"` // and of its deferrable ones
 	analysed  analysedCode
 }
 

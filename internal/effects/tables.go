@@ -53,6 +53,7 @@ var (
 	disguisesFresh    = databaseUnit.at(12)
 	readsStatistics   = databaseUnit.at(13)
 	hidesText         = databaseUnit.at(14)
+	readsQueryText    = databaseUnit.at(15)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -64,7 +65,7 @@ const firstPolicySlot action = 0xff00
 type reached struct {
 	catalogs, anyTable, lookups, view bool
 	wallClock, restarts               bool
-	statistics, hidesText             bool
+	statistics, hidesText, queryText  bool
 	fresh                             FreshUse
 	written                           []TableChanges
 	ranked                            []nodeID
@@ -89,6 +90,8 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.statistics = true
 	case hidesText:
 		r.hidesText = true
+	case readsQueryText:
+		r.queryText = true
 	case comparesTimes:
 		r.fresh |= ComparesTimes
 	case disguisesFresh:

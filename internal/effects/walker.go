@@ -278,6 +278,7 @@ func (w *walker) finish() Statement {
 	if w.reached.statistics && w.keepsAnything() && w.storesStatistics() {
 		w.Flags, own.flags = w.Flags|byChance, own.flags|byChance
 	}
+	w.settleQueryText(&s)
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)
 	s.Flags, s.Isolation, s.Sets, s.Gets, s.Sequences, s.Changes = w.Flags, w.Isolation, w.Sets, w.Gets, w.Sequences, changesOf(w.Changes)

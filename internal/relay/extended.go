@@ -185,7 +185,7 @@ func (s *Session) bind(msg []byte) {
 		if !ok || !s.lendNeeds(q.Statements, msg) {
 			return
 		}
-		if text := s.guardedBind(bound.plan.Rewritten(), q.Statements); text != nil {
+		if text := s.textToBind(s.guardedBind(bound.plan.Rewritten(), q.Statements), st, q.Statements); text != nil {
 			s.prepareKept(text, st, q.Statements)
 			alias = keptStatement
 		}

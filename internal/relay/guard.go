@@ -17,7 +17,7 @@ func (w *work) needsGuard(st *effects.Statement) bool {
 // Only a request that has been answered gets a guard, so that no client can see the guard's error.
 func (s *Session) withGuard(rewritten, own []byte, stmts []effects.Statement, lexing effects.Lexing, end int) []byte {
 	w := s.w
-	if w.hasGuard = nil; len(stmts) != 1 || !w.needsGuard(&stmts[0]) || end > w.answeredTo {
+	if w.hasGuard = nil; len(stmts) != 1 || !w.needsGuard(&stmts[0]) || end > w.answeredTo || stmts[0].ShowsText {
 		return rewritten
 	}
 	if rewritten != nil {

@@ -308,7 +308,7 @@ func (s *Session) pieceMessage(start, end int, kept []byte) []byte {
 	if kept != nil {
 		text = kept
 	}
-	if w.rewritten = s.rewrite(text, stmts); w.rewritten != nil {
+	if w.rewritten = s.rewriteToRun(text, stmts); w.rewritten != nil {
 		text = w.rewritten.Text
 	} else if kept == nil && len(text) == len(c.text()) {
 		return c.msg

@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/generated"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
 	"holdfast/internal/wire"
 )
@@ -110,7 +111,10 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
 	plan := w.values.Plan(st, types, effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()})
-	if plan.Made() {
+	if plan.Made() && plan.Rewritten() != nil && st.Effects.ShowsText {
+		s.fail(errNotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
+		return nil, false
+	} else if plan.Made() {
 		return plan, true
 	}
 	waiting := s.park(forParser)
@@ -156,7 +160,7 @@ func (s *Session) admitValues(plan *generated.Plan) bool {
 
 // prepareKept has the backend parse a plan's text in place of a client's statement.
 func (s *Session) prepareKept(text []byte, st *session.Statement, stmts []effects.Statement) {
-	if rewritten := s.rewrite(text, stmts); rewritten != nil {
+	if rewritten := s.rewriteToRun(text, stmts); rewritten != nil {
 		text = rewritten.Text
 	}
 	kept := *st
