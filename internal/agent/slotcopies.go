@@ -61,3 +61,24 @@ func (a *Agent) awaitSlotCopies(ctx context.Context, to string) (string, error) 
 	}
 	return to, err
 }
+
+// AwaitSlotCopies implements server.SlotCarrier. Any voter can win with the longest log, so each that streams is waited for,
+// unless it has long been unable to copy a slot.
+func (m *managed) AwaitSlotCopies(ctx context.Context, slot string) (lacking []string, err error) {
+	slots, err := m.server.ListSlots(ctx)
+	newest := slots.Newest
+	for began := time.Now(); err == nil && slots.Include(slot, 0); slots, err = m.server.ListSlots(ctx) {
+		newest, lacking = min(newest, slots.Newest), nil // a younger slot may have been dropped
+		s := m.published.snapshot()
+		for name, r := range s.Reports {
+			if name != m.published.self.Name && s.Record.Votes(name) && r.Streaming && !r.Delayed && !r.Slots.Lacks && !r.Slots.Include(slot, newest) {
+				lacking = append(lacking, name)
+			}
+		}
+		if lacking == nil || time.Since(began) > slotPatience {
+			return lacking, nil
+		}
+		_ = wait.Sleep(ctx, 5*cluster.TickInterval) // the next call fails too
+	}
+	return nil, err
+}

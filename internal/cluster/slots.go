@@ -1,5 +1,10 @@
 package cluster
 
+import (
+	"slices"
+	"strings"
+)
+
 // Slots is how a standby's copies of the logical slots stand, of those that follow the primary.
 type Slots struct {
 	Has   string `json:",omitempty"` // their names, in order and with spaces
@@ -11,4 +16,9 @@ type Slots struct {
 // Cover reports whether these are copies of all of the primary's. An earlier release reports only the names.
 func (s Slots) Cover(primary Slots) bool {
 	return s.Has == primary.Has && (s.Newest == primary.Newest || s.Newest == 0)
+}
+
+// Include reports whether there is a copy of that slot, which the primary had when its Newest was as given.
+func (s Slots) Include(name string, newest LSN) bool {
+	return slices.Contains(strings.Fields(s.Has), name) && (s.Newest >= newest || s.Newest == 0)
 }

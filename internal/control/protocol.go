@@ -34,6 +34,7 @@ const (
 	PathExpose        = "expose"
 	PathEndExposure   = "end-exposure"
 	PathCarry         = "carry"
+	PathSlotCopies    = "slot-copies"
 	PathPermit        = "permit"
 	PathAudit         = "audit"
 	PathStatus        = "status"

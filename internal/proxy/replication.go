@@ -46,7 +46,7 @@ func (p *Proxy) tunnel(d *netloop.Dialogue, c *login.Client) {
 	context.AfterFunc(ctx, func() { server.Conn.Close() })
 	defer context.AfterFunc(ctx, func() { d.Close() })()
 	if _, err := c.Conn.Write(greeting(server)); err == nil {
-		copyBothWays(ctx, d, c.Conn, server.Conn)
+		p.copyBothWays(ctx, d, c.Conn, server.Conn)
 	}
 }
 
@@ -96,8 +96,8 @@ func greeting(server *login.Server) []byte {
 }
 
 // copyBothWays takes turns, since only the dialogue's own script may use the client's connection.
-func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
-	sender := newSenderReader(server)
+func (p *Proxy) copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
+	sender, table := newSenderReader(server), firstSync{awaitCopies: p.agents.AwaitSlotCopies}
 	down := make(chan []byte, 1) // nil is the end
 	go func() {
 		defer d.Wake()
@@ -124,6 +124,11 @@ func copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.C
 	for up := make([]byte, tunnelChunk); ; {
 		n, err := client.Read(up)
 		if err == nil {
+			if err := table.hold(ctx, commandIn(up[:n])); ctx.Err() != nil {
+				return
+			} else if err != nil {
+				p.log.Warn("a failover may strand a subscriber's first synchronization of a table", "error", err)
+			}
 			sender.noteCommand(up[:n])
 			_, err = server.Write(up[:n])
 		} else if errors.Is(err, os.ErrDeadlineExceeded) {

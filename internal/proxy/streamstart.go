@@ -29,7 +29,15 @@ var physicalStart = regexp.MustCompile(`(?i)^\s*START_REPLICATION\s+(SLOT\s+("\w
 
 // noteCommand takes what the client says, before the server gets it.
 func (r *senderReader) noteCommand(said []byte) {
-	r.physical.Store(len(said) > wire.HeaderSize && said[0] == 'Q' && wire.Size(said) == len(said) && physicalStart.Match(said[wire.HeaderSize:]))
+	r.physical.Store(physicalStart.Match(commandIn(said)))
+}
+
+// commandIn is nil unless the client has said just one Query. The text keeps its final zero.
+func commandIn(said []byte) []byte {
+	if len(said) > wire.HeaderSize && said[0] == 'Q' && wire.Size(said) == len(said) {
+		return said[wire.HeaderSize:]
+	}
+	return nil
 }
 
 func (r *senderReader) Read(p []byte) (int, error) {

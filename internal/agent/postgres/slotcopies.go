@@ -56,6 +56,8 @@ type copyState struct {
 	logEnd  cluster.LSN // the standby's
 	since   time.Time   // it has lacked those
 	failure error       // of the last attempt
+	// missed has since when it has lacked each. Slots that come and go beside one do not hide that it cannot be copied.
+	missed map[string]time.Time
 }
 
 // readCopies counts only those that a consumer could go on with.
@@ -103,7 +105,10 @@ func (c *copyState) report(status *cluster.Status) {
 		return
 	}
 	status.Slots = c.slots()
-	if status.Slots.Lacks = c.lacksAny() && time.Since(c.since) > copyPatience; status.Slots.Lacks {
+	for _, since := range c.missed {
+		status.Slots.Lacks = status.Slots.Lacks || time.Since(since) > copyPatience
+	}
+	if status.Slots.Lacks {
 		reason := cmp.Or(c.failure, errors.New("their consumers must catch up first"))
 		status.Warning = cmp.Or(status.Warning, fmt.Sprintf("a failover to it would lose the logical slots %s: %v", c.lacks, reason))
 	}
@@ -146,9 +151,13 @@ func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error
 	if err := c.markHorizons(ctx, conn, state.has); err != nil {
 		c.opts.Log.Debug("cannot mark a slot's copy", "error", err) // a promotion would only end more sessions
 	}
-	state.failure = c.failure
-	if last := c.failover.copies.Load(); last != nil && last.lacks == state.lacks {
+	state.failure, state.missed = c.failure, map[string]time.Time{}
+	last := cmp.Or(c.failover.copies.Load(), state)
+	if last.lacks == state.lacks {
 		state.since = last.since
+	}
+	for name := range strings.FieldsSeq(state.lacks) {
+		state.missed[name] = cmp.Or(last.missed[name], state.since)
 	}
 	c.failover.copies.Store(state)
 	return state, nil

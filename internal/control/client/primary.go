@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,4 +32,20 @@ func (c *Client) WithPrimary(ctx context.Context, attempt func(context.Context, 
 		return attempt(ctx, view.Nodes[i])
 	})
 	return epoch, err
+}
+
+// AwaitSlotCopies waits until a logical slot that has just been made would survive a failover. An agent of an earlier release does not wait.
+func (c *Client) AwaitSlotCopies(ctx context.Context, slot string) error {
+	var lacking []string
+	err := c.retry(ctx, func(ctx context.Context, addr string) error {
+		err := c.call(ctx, addr, control.PathSlotCopies, slot, &lacking)
+		if errors.Is(err, control.ErrWrongVersion) || errors.Is(err, control.ErrNotForProxies) {
+			return nil
+		}
+		return err
+	})
+	if err == nil && len(lacking) > 0 {
+		return fmt.Errorf("%s is not on %s", slot, strings.Join(lacking, ", "))
+	}
+	return err
 }

@@ -24,3 +24,16 @@ func (t *term) carry(ctx context.Context, epoch uint64) (bool, error) {
 	}
 	return epoch == t.epoch, nil
 }
+
+// SlotCarrier is a Database whose agents copy logical slots to the standbys, which the log does not either.
+type SlotCarrier interface {
+	// AwaitSlotCopies returns once the standbys have that slot, or are not worth waiting for.
+	AwaitSlotCopies(ctx context.Context, slot string) (lacking []string, err error)
+}
+
+func (t *term) awaitSlotCopies(ctx context.Context, slot string) (lacking []string, err error) {
+	if db, able := t.db.(SlotCarrier); able {
+		return db.AwaitSlotCopies(ctx, slot)
+	}
+	return nil, nil
+}

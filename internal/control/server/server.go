@@ -117,6 +117,7 @@ func New(cfg Config) *Server {
 	handleInTerm(s, control.PathEndExposure, (*term).endExposure)
 	handleInTerm(s, control.PathCarry, (*term).carry)
 	handleInTerm(s, control.PathPermit, (*term).permit)
+	handleInTerm(s, control.PathSlotCopies, (*term).awaitSlotCopies)
 	handleInTerm(s, control.PathRoles, (*term).lookUpRoles)
 	s.offerCatalogs()
 	return s
