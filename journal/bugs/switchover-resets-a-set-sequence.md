@@ -1,12 +1,15 @@
-# A switchover takes back an unlogged sequence that was only set
+# A switchover took back an unlogged sequence that was only set
 
-Status: open
+Status: fixed
 Cases: `switchover_resets_a_set_sequence`
 
 **Found by** the tester of the fixes to the agent, a model. After `setval('tickets', 500, false)` the switchover was not [refused](switchover-empties-unlogged-table.md), and the next value was 1.
 
-**Cause.** The check asks `pg_sequence_last_value`, which is null until the next `nextval`.
+**Cause.** The check asked `pg_sequence_last_value`, which is null until the next `nextval`.
 
-**Not tried.** A `SELECT` from the sequence would tell, but its owner could put a view under that name, which the agent would run as a superuser. `pg_get_sequence_data` takes an OID, and exists only from PostgreSQL 18.
+**Fix.** The agent reads the sequence itself, and compares it with its start. The owner could put a view under that name, which the agent would run as a superuser, and `pg_get_sequence_data` exists only from PostgreSQL 18.
+So it makes a temporary view, checks in `pg_depend` that this is bound to the sequence's OID, reads it and rolls back.
 
-**Test.** An expected failure in `test/known`.
+**Cost.** Five statements at a switchover, for each unlogged sequence that belongs to no unlogged table. One that was restarted at another value than its start now counts as used.
+
+**Test.** The case, on PostgreSQL 15 and 18.

@@ -8,11 +8,57 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// unloggedDataQuery lists the unlogged tables that have a page, and the unlogged sequences that have been used, unless one only serves such a table.
-const unloggedDataQuery = `select format('%s.%I', relnamespace::regnamespace, relname), relkind = 'S' from pg_class c
+// unloggedDataQuery lists the unlogged tables that have a page, and the unlogged sequences, unless one only serves such a table.
+const unloggedDataQuery = `select oid, format('%s.%I', relnamespace::regnamespace, relname), relkind = 'S' from pg_class c
 where case when relpersistence <> 'u' then false when relkind = 'r' then pg_relation_size(oid) > 0
-  when relkind = 'S' then pg_sequence_last_value(oid) is not null and not exists (select from pg_depend join pg_class t on t.oid = refobjid
+  when relkind = 'S' then not exists (select from pg_depend join pg_class t on t.oid = refobjid
     where classid = 'pg_class'::regclass and objid = c.oid and refclassid = classid and t.relpersistence = 'u') end`
+
+// Only a SELECT shows where setval(..., false) has put a sequence. But its owner could put something else under that name, whose functions
+// would run as a superuser. A view holds on to a relation, and runs nothing until it is read.
+const (
+	viewSequence = `set local session_replication_role = replica; create temporary view place as select last_value, is_called from `
+	isViewOf     = `select exists (select from pg_rewrite r join pg_depend on classid = 'pg_rewrite'::regclass and objid = r.oid
+  where ev_class = 'pg_temp.place'::regclass and refclassid = 'pg_class'::regclass and refobjid = $1)`
+	hasMoved = `select is_called or last_value <> seqstart from pg_temp.place, pg_sequence where seqrelid = $1`
+)
+
+type unloggedRelation struct {
+	OID      uint32
+	Name     string
+	Sequence bool
+}
+
+func (r unloggedRelation) hasData(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	if r.Sequence {
+		return r.hasMoved(ctx, conn)
+	}
+	// To plan a SELECT would run the functions in the table's indexes, as a superuser.
+	_, err := conn.PgConn().CopyTo(ctx, rowDetector{}, "copy "+r.Name+" to stdout")
+	if errors.Is(err, errRow) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (r unloggedRelation) hasMoved(ctx context.Context, conn *pgx.Conn) (moved bool, err error) {
+	tx, err := conn.Begin(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
+	if _, err := tx.Exec(ctx, viewSequence+r.Name); err != nil {
+		return false, err
+	}
+	var same bool
+	if err := tx.QueryRow(ctx, isViewOf, pgx.QueryExecModeExec, r.OID).Scan(&same); err != nil {
+		return false, err
+	} else if !same {
+		return false, fmt.Errorf("%s has just been replaced", r.Name)
+	}
+	err = tx.QueryRow(ctx, hasMoved, pgx.QueryExecModeExec, r.OID).Scan(&moved)
+	return moved, err
+}
 
 var errRow = errors.New("the table has a row")
 
@@ -29,19 +75,13 @@ func (s *Services) UnloggedData(ctx context.Context, oid uint32) (found string, 
 	}
 	err = s.visit(ctx, database, func(conn *pgx.Conn) error {
 		rows, _ := conn.Query(ctx, unloggedDataQuery) // the rows carry the error
-		relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-			Name     string
-			Sequence bool
-		}])
+		relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unloggedRelation])
 		for _, r := range relations {
-			if !r.Sequence { // to plan a SELECT would run the functions in the table's indexes, as a superuser
-				_, err = conn.PgConn().CopyTo(ctx, rowDetector{}, "copy "+r.Name+" to stdout")
-			}
-			if r.Sequence || errors.Is(err, errRow) {
+			if has, err := r.hasData(ctx, conn); err != nil {
+				return err
+			} else if has {
 				found = r.Name + " in the database " + database
 				return nil
-			} else if err != nil {
-				break
 			}
 		}
 		return err
