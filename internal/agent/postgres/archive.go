@@ -201,19 +201,13 @@ func (s *Server) saveMark(mark cluster.Position) error {
 	return errors.Join(err, file.Close())
 }
 
-const firstWithIdleSlots = 18
-
 // keepLog has a slot hold the log from the mark on, up to max_slot_wal_keep_size. One that
 // has lost it is made again. A primary needs it too, since it comes back as a standby.
 func (s *Server) keepLog(ctx context.Context, a archiving) error {
 	const named = `from pg_replication_slots where slot_name = '` + archiveSlot + `'`
 	k := &s.archive
-	// No stream uses the slot, and the mark stands still while the archive fails. So it would pass for idle.
-	if a.mode != "off" && s.tools.version >= firstWithIdleSlots && time.Since(k.usedAt) > slotRetry/4 {
-		k.usedAt = time.Now()
-		if err := k.conn.exec(ctx, `select pg_replication_slot_advance(slot_name, restart_lsn) `+named+` and wal_status <> 'lost' and not active
-			and restart_lsn <= coalesce(case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end, restart_lsn)
-			and current_setting('idle_replication_slot_timeout') <> '0'`); err != nil {
+	if a.mode != "off" {
+		if err := s.keepSlotInUse(ctx); err != nil {
 			return err
 		}
 	}
