@@ -373,6 +373,9 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 	if w.Flags &^= defersCode; late != nil {
 		w.follow(late, func(_ *node, f *facts) {
 			defersNotices = defersNotices || f.Notices || f.Flags&(Opaque|Holds|unseen) != 0 // DDL has notices of its own
+			if w.Flags&splices.hidden() != 0 && (f.Flags&splices.hidden() != 0 || len(f.Spliced) > 0) {
+				w.Traits |= DefersText
+			}
 			if f.Flags&(Deferred|Opaque) != 0 {
 				w.Flags |= Exposes // what it defers in turn waits its turn only within the commit
 			}

@@ -37,8 +37,9 @@ type catalog struct {
 	unloggedSequences int
 	readers           map[string]int // the same as getters, for reads
 	setters           map[string]int // the same, for StoredSets
-	reads             []string       // see StoredReads
-	outside, unlogged int            // the units that have those effects
+	changers          SpeltChanges
+	reads             []string // see StoredReads
+	outside, unlogged int      // the units that have those effects
 }
 
 // named is all that one name stands for.
@@ -85,7 +86,7 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 	}
 	next := *c
 	next.serial, next.getters, next.readers = c.history.serials.Add(1), maps.Clone(c.getters), maps.Clone(c.readers)
-	next.setters = maps.Clone(c.setters)
+	next.setters, next.changers = maps.Clone(c.setters), maps.Clone(c.changers)
 	r := revision{catalog: &next, old: c, touched: map[string]*named{}}
 	doomed := c.coveredBy(h)
 	for line := range bytes.Lines(lines) {
@@ -235,6 +236,7 @@ func (r *revision) count(u *unit, step int) {
 		for _, name := range n.storedSets() {
 			tally(r.setters, name)
 		}
+		eachSpeltChange(n.SQL+n.PLpgSQL, true, func(name string) { tally(r.changers, name) })
 		for name, lenient := range n.storedReads {
 			if tally(r.readers, name); !lenient && name != hole {
 				tally(r.getters, name)
@@ -325,7 +327,7 @@ func indexOf(objects []object) map[string][]object {
 
 // emptyCatalog starts a history.
 func emptyCatalog() *catalog {
-	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}, setters: map[string]int{}}
+	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}, setters: map[string]int{}, changers: SpeltChanges{}}
 	for name := range argumentsMatter {
 		c.telling[name] = true
 	}

@@ -34,6 +34,9 @@ func (w *walker) noteAttachedCode(tree *pg.Node) {
 	if attaches {
 		w.Traits |= AttachesCode
 	}
+	if tree.GetCreateTrigStmt().GetDeferrable() {
+		w.Traits |= AttachesDeferred
+	}
 }
 
 // columnsMayRunCode reports whether a table's defaults, checks, indexes or types may call a user's function or change a setting. Its triggers count too.

@@ -55,6 +55,14 @@ const (
 // RunsStableC means that it may run a stable C function of an unknown library. Nothing keeps that from changing a setting.
 const RunsStableC = MakesSystemName << 1
 
+// These are of code that runs at the commit, after the transaction has last been asked what it leaves.
+const (
+	// DefersText means that it may leave a trigger for then that splices free text.
+	DefersText Traits = 1 << (31 - iota)
+	// AttachesDeferred means that it may make a deferrable trigger.
+	AttachesDeferred
+)
+
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged

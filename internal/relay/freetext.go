@@ -67,6 +67,8 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 		return errHoldingLost(found)
 	case w.doubts.unsettled != "" && mayHaveCommitted:
 		return errStateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
+	case w.doubts.late && mayHaveCommitted && !w.holdings.read:
+		return errStateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
 	}
 	return nil
 }

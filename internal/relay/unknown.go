@@ -34,6 +34,10 @@ type doubts struct {
 	unlisted      []string // the session's settings that such a statement had reset by the commit
 	altered       []string // and those that it had changed, if only locally
 	unsettled     string   // one whose lasting value only the epilogue can tell, until that has
+
+	spelt          effects.SpeltChanges // by the code that the attempt has defined
+	madeDeferrable bool                 // a trigger
+	late           bool                 // code may run at the commit, of which only the epilogue can tell what it leaves
 }
 
 // nameUse is what the sessions of a class have lately met with custom settings.

@@ -82,6 +82,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	if !isBare(st) && s.unseen(st) {
 		reach = t.attached
 	}
+	s.noteUncataloguedCode(st)
 	if st.Traits&effects.AttachesCode != 0 {
 		_, more := a.StoredSets()
 		if t.attached = max(t.attached, speltSettings); s.noteSpelt(s.w.running()) || more {
@@ -115,14 +116,38 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	}
 }
 
+// noteUncataloguedCode follows what such a statement does that no question before the commit can show.
+func (s *Session) noteUncataloguedCode(st *effects.Statement) {
+	k := &s.w.doubts
+	if st.Traits&effects.AttachesCode != 0 || st.Validates {
+		if k.spelt == nil {
+			k.spelt = effects.SpeltChanges{}
+		}
+		text := s.w.running()
+		k.spelt.Add(string(text[:min(len(text), longestSpelt)]))
+	}
+	k.madeDeferrable = k.madeDeferrable || st.Traits&effects.AttachesDeferred != 0
+	mayFire := st.Flags&effects.Writes != 0 && (st.RunsCode || st.Flags&effects.Defines != effects.Defines)
+	k.late = k.late || st.Traits&effects.DefersText != 0 || k.madeDeferrable && mayFire
+}
+
+// mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.
+func (s *Session) mayBeChangedToo(name string) bool {
+	k := &s.w.doubts
+	return k.unnamed >= usedSettings || s.backend.plans.triggers.attached != noSettings &&
+		(s.class.db.analyzer.SpellsChange(name) || k.spelt.Has(name) && s.w.delta.Masked(name))
+}
+
+// longestSpelt is how much of a text is searched for the names of settings.
+const longestSpelt = 64 << 10
+
 // noteSpelt has the settings asked for that a text may change by name, and reports whether it may change others.
 func (s *Session) noteSpelt(text []byte) (more bool) {
-	const longest = 64 << 10
-	names, more := effects.SettingsChangedIn(string(text[:min(len(text), longest)]))
+	names, more := effects.SettingsChangedIn(string(text[:min(len(text), longestSpelt)]))
 	for _, name := range names {
 		s.class.db.noteUsedName(name)
 	}
-	return more || len(text) > longest
+	return more || len(text) > longestSpelt
 }
 
 func (db *database) noteUsedName(name string) {
@@ -170,8 +195,9 @@ func (s *Session) noteAsked(list string) {
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
 func (s *Session) gotUnnamed(role role, list []byte) {
 	d, k, b, listed := &s.w.delta, &s.w.doubts, s.backend, map[string]bool{}
-	if k.unsettled = ""; role != epilogue && k.unnamed >= usedSettings {
-		for c := range d.Each(session.Changed) { // no value shows whether unknown code has changed it too, for another span
+	k.unsettled = ""
+	for c := range d.Each(session.Changed) {
+		if role != epilogue && s.mayBeChangedToo(c.Name) {
 			k.unsettled = c.Name
 		}
 	}

@@ -1,9 +1,9 @@
 """A session whose backend is lost during a commit keeps what its triggers have left it, or ends.
 
-Steps: in one block, a deferred trigger's free text takes an advisory lock. In another, a trigger that the block has made sets work_mem
-after SET LOCAL. Each backend is terminated while its commit waits for the standbys. With CONTROL=1 it is spared.
-Expected: the session has the lock or the value, or gets 08006.
-Today: the commit is acknowledged, and the session goes on without them.
+Steps: in one block, a deferred trigger's free text takes an advisory lock. In others, a trigger that the block has made sets work_mem,
+after SET LOCAL or at the commit. Each backend is terminated while its commit waits for the standbys. With CONTROL=1 it is spared.
+Expected: the session has the lock or the value, or gets 08006. A migration whose trigger leaves its setting alone goes on.
+Before: the commit is acknowledged, and the session goes on without them.
 """
 
 import os
@@ -16,6 +16,12 @@ FORMS = {
     "the setting": (["BEGIN", "SET LOCAL work_mem = '8MB'", "CREATE TABLE mine (n int)",
                      "CREATE TRIGGER tune AFTER INSERT ON mine FOR EACH ROW EXECUTE FUNCTION tune()",
                      "INSERT INTO mine VALUES (1)", "INSERT INTO plain VALUES (1)"], "SHOW work_mem", "9MB"),
+    "the late setting": (["BEGIN", "CREATE TABLE late (n int)",
+                          "CREATE CONSTRAINT TRIGGER tune AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tune()",
+                          "INSERT INTO late VALUES (1)"], "SHOW work_mem", "9MB"),
+    "the migration": (["BEGIN", "SET LOCAL lock_timeout = '1h'", "CREATE TABLE new (n int)",
+                       "CREATE TRIGGER tune AFTER UPDATE ON new FOR EACH ROW EXECUTE FUNCTION tune()",
+                       "INSERT INTO new VALUES (1)"], "SHOW lock_timeout", "0"),
 }
 
 
@@ -37,7 +43,7 @@ def steps(db):
         db.thaw(senders)
         need(commit.result() == "COMMIT", commit.result())
         got = ask(session, look)
-        if got != want and not (failed(got) and session.closed):
+        if got != want and (form == "the migration" or not (failed(got) and session.closed)):
             wrong[form] = got
     assert not wrong, f"these were lost with no error: {wrong}"
 
