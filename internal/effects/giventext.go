@@ -62,3 +62,36 @@ func (c *catalog) mayLeadToCode(name string) bool {
 	return len(found.functions) > 0 || slices.ContainsFunc(found.relations, func(r *relation) bool { return acts(r.Actions[actRead]) }) ||
 		slices.ContainsFunc(found.types, func(o object) bool { return acts(o.Node) })
 }
+
+const statementStart = `(?:^|[;'$]|\*/)\s*`
+
+var (
+	unlistens   = regexp.MustCompile(statementStart + `unlisten\b`)
+	staysOpaque = regexp.MustCompile(`\bsetseed"?\s*\(|\bset_config"?\s*\(\s*'+seed'|` + statementStart + `(?:set\s+(?:session\s+|local\s+)?seed\s*(?:=|to\b)|load\s+(?:e?'|\$))`)
+)
+
+// SpeltIn returns SpellsUnlisten and SpellsOpaque, as far as a value has such a command.
+func SpeltIn(value string) (traits Traits) {
+	value = LowerASCII(value)
+	if strings.Contains(value, "unlisten") && unlistens.MatchString(value) {
+		traits |= SpellsUnlisten
+	}
+	if (strings.Contains(value, "seed") || strings.Contains(value, "load")) && staysOpaque.MatchString(value) {
+		traits |= SpellsOpaque
+	}
+	return traits
+}
+
+// SpeltInConstants is SpeltIn for those of a statement.
+func SpeltInConstants(text []byte, lexing Lexing) Traits {
+	return speltInConstants(scanner{text: text, dialect: lexing.dialect()})
+}
+
+func speltInConstants(s scanner) (traits Traits) {
+	for t := s.code(); t.kind != tokenEnd; t = s.code() {
+		if t.kind == tokenString {
+			traits |= SpeltIn(s.value(t))
+		}
+	}
+	return traits
+}

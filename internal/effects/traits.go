@@ -63,6 +63,12 @@ const (
 	AttachesDeferred
 )
 
+// These say what a constant spells that free text may run, and that cannot be read back.
+const (
+	SpellsUnlisten Traits = AttachesDeferred >> (1 + iota)
+	SpellsOpaque          // a seed, or LOAD
+)
+
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged
@@ -78,7 +84,7 @@ func (w *walker) noteReturning(tree *pg.Node) {
 
 // noteBody takes the text of a function or a DO block. The plans of the latter do not outlast it.
 func (w *walker) noteBody(text string) {
-	if w.inCatalog {
+	if w.Traits |= speltInConstants(w.scan(text)); w.inCatalog {
 		w.Traits |= w.catalog.bodyTraits(w.scan(text))
 	}
 }

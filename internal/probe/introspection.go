@@ -34,7 +34,7 @@ func resets(function, argument string) string {
 
 // Statements lists the statement named by the text $1, and those under clients' own names, between spaces. Each
 // is its name and, if PREPARE made it, a colon and its text. Both are in the client's encoding, and in hex.
-var Statements = Qualified(listStatements + ` from @pg_prepared_statements where name = $1 or not @starts_with(name, 'holdfast.')`)
+var Statements = Qualified(listStatements + ` from @pg_prepared_statement() where name = $1 or not @starts_with(name, 'holdfast.')`)
 
 const listStatements = `select @string_agg(@concat_ws(':', @encode(@convert_to(name, @pg_client_encoding()), 'hex'),
   case when from_sql then @encode(@convert_to(statement, @pg_client_encoding()), 'hex') end), ' ')`

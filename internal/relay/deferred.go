@@ -35,7 +35,13 @@ func (s *Session) fireDeferred() {
 		s.wrap(forTriggers) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, closing)
+	if !w.doubts.late || !w.holdings.text.ran {
+		s.run(sqlFireDeferred, closing)
+		return
+	}
+	s.watchStatements()
 	s.run(sqlFireDeferred, closing)
+	s.backend.doubtStatements()
 }
 
 // heardTriggers reports whether the commit may be sent. It waits for those that may raise notices, which the WAL could not bring back.

@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 
+	"holdfast/internal/effects"
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
@@ -11,6 +14,7 @@ import (
 
 // Free text in dynamic SQL can take a lock, make a temporary table, hold a cursor, listen or prepare, and no analysis shows it. So the epilogue
 // asks for all of those. Unless the text is in plain sight they are also asked for behind its statement, in case the backend is lost before then.
+// So are the session's statements. UNLISTEN, a seed and LOAD cannot be read back, and are found only where a constant or a parameter spells them.
 
 var (
 	sqlAllHoldings   = session.Own(probe.AllHoldings)
@@ -22,6 +26,82 @@ type freeText struct {
 	ran     bool
 	unasked bool
 	found   session.Holdings // by the latest answer, whatever took them
+}
+
+// hidesText reports whether a statement's free text may be more than plain words and constants.
+func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
+	a := s.class.db.analyzer
+	hides := !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
+	for value := range boundValues(bind) {
+		hides = hides || a.CallsIn(value) > 0
+	}
+	return hides
+}
+
+// readyForText comes just ahead of statements. If it returns false, the session is waiting or the request has failed.
+func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
+	var spelt effects.Traits
+	var texts [][]byte
+	for i := range stmts {
+		st, own := &stmts[i], [][]byte(nil)
+		if body := s.executes(st); body != nil && body[0].Splices {
+			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
+		}
+		if !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
+			continue
+		}
+		if c := &s.w.script; c.active && c.msg[0] == wire.Query {
+			own = append(own, s.statementText(c.next+i))
+		} else {
+			own = append(own, s.w.running())
+		}
+		spelt, texts = spelt|st.Traits, append(texts, own...)
+	}
+	if texts == nil {
+		return true
+	}
+	for _, text := range texts {
+		spelt |= effects.SpeltInConstants(text, s.told.Lexing)
+	}
+	for value := range boundValues(bind) {
+		spelt, texts = spelt|effects.SpeltIn(string(value)), append(texts, value)
+	}
+	switch {
+	case spelt&effects.SpellsUnlisten != 0 && s.listening != nil:
+		s.refuse(errHiddenChannels)
+		return false
+	case spelt&effects.SpellsOpaque == 0:
+	case !s.w.opaque && !s.mayPin():
+		return s.take(waitUntil(forPin))
+	default:
+		s.w.opaque = true
+	}
+	s.mirrorNamedIn(texts)
+	s.watchStatements()
+	return true
+}
+
+// mirrorNamedIn gives the backend those of the session's statements that the texts may deallocate, or prepare again.
+func (s *Session) mirrorNamedIn(texts [][]byte) {
+	for _, text := range texts {
+		if text = bytes.ToLower(text); !bytes.Contains(text, []byte("deallocate")) && !bytes.Contains(text, []byte("prepare")) {
+			continue
+		}
+		words := bytes.FieldsFunc(text, func(r rune) bool { return r <= ' ' || r == ';' || r == '(' || r == '"' || r == '\'' || r == '$' })
+		for name := range s.statements.Named() {
+			if slices.ContainsFunc(words, func(word []byte) bool { return bytes.EqualFold(word, []byte(name)) }) {
+				s.mirror(name)
+			}
+		}
+	}
+}
+
+// watchStatements has the session's statements read back behind the text. The backend's must be doubted once that has been sent.
+func (s *Session) watchStatements() {
+	if s.w.exposed == nil { // or an earlier DEALLOCATE ALL would be covered up
+		s.ensure(sqlSentinel, support)
+	}
+	s.w.exposed = s.namedStatements()
 }
 
 func (s *Session) askWhatTextHolds() {

@@ -93,9 +93,12 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 		}
 	}
 	if st.Splices {
-		more := s.noteSpelt(s.w.running()) || !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
+		more := s.noteSpelt(s.w.running()) || s.hidesText(st, bind)
 		for value := range boundValues(bind) {
-			more = s.noteSpelt(value) || more || a.CallsIn(value) > 0
+			more = s.noteSpelt(value) || more
+		}
+		if s.w.exposed != nil {
+			s.backend.doubtStatements()
 		}
 		if reach = max(reach, speltSettings); more {
 			reach, s.w.holdings.text.unasked = usedSettings, true

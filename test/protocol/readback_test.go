@@ -119,6 +119,53 @@ var readBackScripts = map[string]string{
 		b: Query fetch c
 		d: Query execute p
 		c: Query notify news`,
+	"free text that prepares and deallocates": runText + `
+		a: Query prepare p as select 1; prepare q as select 2
+		a: Parse s select 3 | Sync
+		MOVE
+		a: Query select run('1; deallocate p')
+		a: Query execute p
+		a: Query select run('1; prepare q as select 4')
+		a: Query begin
+		a: Run select run('1; prepare p as select 5') | Sync
+		a: Query execute p; commit
+		MOVE
+		a: Query execute p; execute q
+		a: Call s | Sync
+		a: Query insert into t values (1, '1; deallocate all')
+		a: Query select run(v) from t
+		a: Query execute q
+		a: Call s | Sync
+		a: Query prepare p as select 6
+		a: Query begin; insert into t values (2, '1')
+		a: Run select run('1; deallocate all; select 1 / 0') | Sync
+		a: Query rollback
+		a: Query execute p
+		a: Run insert into t values (3, '1') | Run select run(v) from t | Run insert into t values (4, '1') | Sync
+		b: Run insert into t values (5, '1') | Sync`,
+	"a deferred trigger's free text that deallocates": runText + `
+		a: Query create function late() returns trigger language plpgsql as $$ begin perform run(new.v); return new; end $$
+		a: Query create constraint trigger late after insert on t initially deferred for each row execute function late()
+		a: Query insert into t values (1, '1'); prepare p as select 1
+		a: Query insert into t values (2, '1; deallocate all')
+		a: Query execute p`,
+	"free text that seeds, loads and stops listening": runText + `
+		a: Query create function reseed() returns void language sql as $$ select run('setseed(0.25)') $$
+		a: Run select run($1) <- setseed(0.5) | Sync
+		b: Query begin; select txid_current() > 0
+		a: Query select random()
+		a: disconnect
+		c: Query select reseed()
+		b: Query commit; begin; select txid_current() > 0
+		c: Query select random()
+		c: disconnect
+		r: Query select public.run($$1; load 'auto_explain'$$)
+		r: Query show auto_explain.log_analyze
+		r: disconnect
+		d: Query select run('1; unlisten news')
+		d: Query listen news; listen sport
+		d: Query unlisten sport; select run($$abs(1), 'a load of unlistened news'$$)
+		d: ?0A000 Query select run('1; unlisten news')`,
 	"free text beside statements that the proxy follows": runText + `
 		a: Query prepare p as select 1; select run('abs(1)'); prepare q as select 2
 		b: Query select run('abs(1)')

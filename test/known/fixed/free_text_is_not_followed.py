@@ -1,11 +1,11 @@
 """What free text does to its session holds, as on a direct connection.
 
 Steps: a function splices its argument into dynamic SQL. Each session has it run one command, and then looks for the effect.
-Expected: each finds it.
-Today: the channel and the statement stay, the seed and the library are lost, and the block's EXECUTE gets 26000.
+Expected: each finds it, or its UNLISTEN is refused.
+Before: the channel and the statement stay, the seed and the library are lost, and the block's EXECUTE gets 26000.
 """
 
-from lib import ask, case, failed, value
+from lib import ask, case, failed, refused, value
 
 FORMS = {
     "UNLISTEN": (["LISTEN news", "SELECT run('1; UNLISTEN news')"], "SELECT count(*) FROM pg_listening_channels()", 0),
@@ -23,6 +23,8 @@ def steps(db):
     for form, (statements, look, want) in {**FORMS, "setseed": seed, "LOAD": library}.items():
         session = db.connect()
         errors = [answer for sql in statements if failed(answer := ask(session, sql))]
+        if form == "UNLISTEN" and errors and refused(errors[0]):
+            continue
         for _ in range(3):  # they take the idle backends
             db.connect().execute("BEGIN; SELECT pg_current_xact_id()")
         if (got := errors or ask(session, look)) != want:
