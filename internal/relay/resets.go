@@ -22,6 +22,9 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	if s.startup.Len() == 0 || w.status == wire.Failed || s.ownsLogin() {
 		return true
 	}
+	if len(stmts) == 1 && stmts[0].IsSet && stmts[0].Flags&effects.ResetsAll != 0 && !s.mayResetAll() {
+		return false
+	}
 	var names []string
 	sure := ""
 	s.eachReset(stmts, bind, func(name string, surely bool) {
@@ -90,16 +93,59 @@ func (s *Session) eachReset(stmts []effects.Statement, bind []byte, yield func(n
 			}
 		}
 		for _, set := range st.Sets {
-			surely := set.Resets
-			if set.ValueParam != 0 && len(bind) > 0 {
-				value, _ := boundValue(bind, set.ValueParam)
-				surely = value == nil
-			}
+			surely := resetsInCode(set, bind)
 			if name, known := s.settingName(set, bind); known && (surely || set.MayBeNull) {
 				yield(name, surely || name != "application_name")
 			}
 		}
 	}
+}
+
+// resetsInCode reports whether a change is surely to the default, other than by a statement of its own.
+func resetsInCode(set effects.Setting, bind []byte) bool {
+	if set.ValueParam != 0 && len(bind) > 0 {
+		value, _ := boundValue(bind, set.ValueParam)
+		return value == nil
+	}
+	return set.Resets
+}
+
+// passedOver yields the settings that RESET ALL may leave alone, since they are at their default for now. The commit brings back the value beneath.
+func (s *Session) passedOver(yield func(name string) bool) {
+	d := &s.w.delta
+	for c := range d.Each(session.LocalDefault) {
+		value, has := s.settings.Get(c.Name)
+		first, hasFirst := s.startup.Get(c.Name)
+		own := has && value != session.Blank && (!hasFirst || value != first) || d.Has(session.Assigned, c.Name)
+		if own && !session.Identity(c.Name) && !s.class.db.analyzer.Builtin() && !yield(c.Name) {
+			return
+		}
+	}
+}
+
+// notePassedOver follows RESET ALL, and has those read back.
+func (s *Session) notePassedOver() {
+	for name := range s.passedOver {
+		if s.w.delta.Add(session.Assigned, name); !s.class.db.analyzer.Inert(name) {
+			s.w.delta.Add(session.ByCode, name) // for its source
+		}
+	}
+}
+
+// mayResetAll refuses it if a local default is one from the startup packet, which the proxy has set like any other value.
+func (s *Session) mayResetAll() bool {
+	for name := range s.passedOver {
+		if first, has := s.startup.Get(name); has && !s.logsInWith(name, first) {
+			s.refuse(explained(errResetInCode(codeUnsupported, name), "RESET ALL would pass over it, since it has that value until the end of the transaction.", "Reset it by name, after the transaction."))
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Session) logsInWith(name, value string) bool {
+	login, has := s.class.startup.Get(name)
+	return has && login == value
 }
 
 // joinWithStartup moves the session to the class whose backends also log in with its values for these settings.

@@ -50,7 +50,7 @@ func anyQuery(stmts []effects.Statement) bool {
 // setAgain puts a value from the startup packet back after a RESET.
 func (s *Session) setAgain(name, value string, local bool) {
 	w := s.w
-	if login, has := s.class.startup.Get(name); has && login == value {
+	if s.logsInWith(name, value) {
 		return // the backend has gone back to it
 	}
 	if w.snapshotTaken || !w.block && w.script.active && !w.script.unfinished() || s.class.db.analyzer.Builtin() {

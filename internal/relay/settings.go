@@ -177,6 +177,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			if set.MayBeLocal {
 				w.delta.Add(session.Unsure, name)
 			}
+			if (set.Local || set.MayBeLocal) && (set.MayBeNull || set.Reset || resetsInCode(set, bind)) {
+				w.delta.Add(session.LocalDefault, name)
+			}
 			if st.Assigns && w.script.active && !w.block {
 				// The text bounds how many repeats there are.
 				w.delta.Append(kind, name)
@@ -195,6 +198,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 				w.delta.Add(kind, "role")
 			}
 		}
+	}
+	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
+		s.notePassedOver()
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	Savepoint
 	Listened
 	Unlistened
+	LocalDefault // a Localized or Unsure change may have been to the default
 
 	Loans   = Lent | LentAll
 	Changed = Assigned | Localized

@@ -89,6 +89,23 @@ var readBackScripts = map[string]string{
 		a: Query drop trigger note on t; commit
 		MOVE
 		a: Query show app.batch`,
+	"RESET ALL after a local default": `
+		a: Query set work_mem = '9MB'; set app.mine = kept; set geqo = off; set random_page_cost = 1.5
+		a: Query begin; set local work_mem to default; set local app.mine to default; set local random_page_cost to default
+		a: Query set local geqo to default; set local geqo = off; reset all; show work_mem; commit
+		b: Query begin; set lock_timeout = '9s'; set work_mem = '8MB'
+		b: Run select set_config('lock_timeout', null, true) | Run savepoint s | Run set local work_mem to default | Run rollback to s | Sync
+		b: Run reset all | Run commit | Sync
+		MOVE
+		a: Query select current_setting('work_mem'), current_setting('app.mine'), current_setting('geqo'), current_setting('random_page_cost')
+		a: Query select source from pg_settings where name = 'geqo'
+		b: Query select current_setting('work_mem'), current_setting('lock_timeout')
+		c: connect work_mem=7MB
+		c: Query begin; set local work_mem to default; reset all; commit; show work_mem
+		c: Query set work_mem = '9MB'
+		c: Query begin; set local work_mem to default
+		c: ?0A000 Query reset all
+		c: Query rollback; show work_mem`,
 	"free text": runText + `
 		b: connect lock_timeout=7s
 		b: Query set app.old = old; set work_mem = '9MB'; set lock_timeout = '8s'

@@ -2,7 +2,7 @@
 
 Steps: a session sets work_mem, and then runs BEGIN, SET LOCAL work_mem TO DEFAULT, RESET ALL and COMMIT.
 Expected: it keeps its value, since the server's RESET ALL passes over a setting that is at its default for the moment.
-Today: it has the default.
+Before: it has the default.
 """
 
 from lib import case
