@@ -16,13 +16,14 @@ import (
 // client's RESET has not. So SET does it, unless that would spell the value otherwise, or put a custom
 // setting's in a statement's text: it may be a secret. If the client could tell that a query has done it instead, the
 // transaction starts over on backends that log in with the value. If it could not start over, the value is put back with its first query.
-// Only if a savepoint or a use of the setting comes before that does SET have to do it, since the snapshot counts for more.
+// A rollback to a savepoint from before that makes it due again.
 
 // restoration is what an attempt knows of that.
 type restoration struct {
-	queried bool           // its client has sent a statement for which the server takes the snapshot
-	early   []string       // the settings that a query has put back before that
-	putOff  []startupValue // and those that are still to be put back
+	queried  bool           // its client has sent a statement for which the server takes the snapshot
+	early    []string       // the settings that a query has put back before that
+	putOff   []startupValue // and those that are still to be put back
+	putOffAt []putOffAt     // the same, at the savepoints that had some
 
 	used         bool // it has sent another statement than FETCH or MOVE
 	fetchedEarly bool // a query has written out the rows of a kept cursor, ahead of the snapshot
@@ -31,6 +32,12 @@ type restoration struct {
 type startupValue struct {
 	name, value string
 	local       bool
+	masked      bool // a local value has been set on top of it
+}
+
+type putOffAt struct {
+	mark   int // in the delta, just after the savepoint
+	values []startupValue
 }
 
 func anyQuery(stmts []effects.Statement) bool {
@@ -58,18 +65,25 @@ func (s *Session) setAgain(name, value string, local bool) {
 		return
 	}
 	command, exact := setCommand(name, value, local)
-	switch {
+	mayWait := !w.queried && !s.mayStartOver() && (w.block || w.snapshot)
+	switch secret := isCustom(name) && !s.class.db.analyzer.OfModule(name); {
 	case exact && !isCustom(name):
 		s.run(s.r.control(command), support)
-	case command != nil && !w.queried && !s.mayStartOver() && (w.block || w.snapshot):
-		if w.putOff = append(w.putOff, startupValue{name, value, local}); !w.block || !s.class.db.analyzer.Inert(name) {
-			s.putBackBySet()
-		}
+	case mayWait && secret && w.block:
+		w.putOff = append(w.putOff, startupValue{name: name, value: value, local: local})
+	case mayWait && !secret && command != nil:
+		s.backend.define(name)
+		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
+		s.run(sqlNothing, support)                                             // and pg_stat_activity does not go on showing
 	default:
 		s.set(name, &value, local, support)
-		if !w.queried && !slices.Contains(w.early, name) {
-			w.early = append(w.early, name)
-		}
+		w.noteEarly(name)
+	}
+}
+
+func (r *restoration) noteEarly(name string) {
+	if !r.queried && !slices.Contains(r.early, name) {
+		r.early = append(r.early, name)
 	}
 }
 
@@ -78,39 +92,74 @@ func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
 	switch w := s.w; {
 	case w.putOff == nil:
 	case w.status == wire.Failed:
-		w.putOff = nil // no savepoint has followed the RESET, so any rollback undoes it
-	case !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !w.mayOvertake(&st, onlyParsed) }):
-	case anyQuery(stmts[:1]) && !isBare(&stmts[0]) && !stmts[0].IsFetch && stmts[0].Flags&effects.Unparsed == 0:
+		w.putOff = nil // any rollback goes by putOffAt
+	case slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !w.mayOvertake(&st, onlyParsed) }):
+		if !anyQuery(stmts) {
+			for _, v := range w.putOff {
+				w.noteEarly(v.name)
+			}
+		}
 		s.putBackByQuery()
-	default:
-		s.putBackBySet()
 	}
 }
 
 // mayOvertake reports whether it makes no difference if the values are put back after a statement.
 func (r *restoration) mayOvertake(st *effects.Statement, onlyParsed bool) bool {
-	isPutOff := func(setting effects.Setting) bool {
-		return !effects.IsASCII(setting.Name) || slices.ContainsFunc(r.putOff, func(v startupValue) bool { return v.name == setting.Name })
+	mayBePutOff := func(get effects.Setting) bool {
+		return get.Computed || get.Param != 0 || !effects.IsASCII(get.Name) || slices.ContainsFunc(r.putOff, func(v startupValue) bool { return v.name == get.Name })
 	}
-	const unsure = effects.ResetsAll | effects.ReadsAnySetting | effects.Opaque
-	return !st.RunsCode && len(st.Gets) == 0 &&
-		(onlyParsed || isBare(st) && !st.SetsAny && st.Flags&unsure == 0 && !slices.ContainsFunc(st.Sets, isPutOff))
+	switch {
+	case st.Kind == effects.Savepoint, st.Kind == effects.Release, st.Kind == effects.RollbackTo:
+		return true
+	case st.IsFetch:
+		return !r.queried // so its cursor is a held one, whose query has run
+	case st.RunsCode || slices.ContainsFunc(st.Gets, mayBePutOff):
+		return false
+	}
+	return onlyParsed || isBare(st) && !st.SetsAny && st.Flags&(effects.ReadsAnySetting|effects.Opaque) == 0 &&
+		!slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !effects.IsASCII(set.Name) })
+}
+
+// notePutOff follows a statement that is being executed, and may have overtaken the values.
+func (w *work) notePutOff(st *effects.Statement) {
+	if st.Kind == effects.Savepoint {
+		mark := w.delta.Len()
+		if w.putOffAt = slices.DeleteFunc(w.putOffAt, func(at putOffAt) bool { return at.mark >= mark }); w.putOff != nil {
+			w.putOffAt = append(w.putOffAt, putOffAt{mark, slices.Clone(w.putOff)})
+		}
+	}
+	var left []startupValue
+	for _, v := range w.putOff {
+		replaced := st.Flags&effects.ResetsAll != 0
+		for _, set := range st.Sets {
+			if set.Name == v.name {
+				replaced, v.masked = replaced || v.local || !set.Local, true
+			}
+		}
+		if !replaced {
+			left = append(left, v)
+		}
+	}
+	w.putOff = left
+}
+
+// putOffAgain follows a rollback to a savepoint.
+func (w *work) putOffAgain() {
+	w.putOff = nil
+	if i := slices.IndexFunc(w.putOffAt, func(at putOffAt) bool { return at.mark == w.delta.Len() }); i >= 0 {
+		w.putOff = slices.Clone(w.putOffAt[i].values)
+	}
 }
 
 func (s *Session) putBackByQuery() {
-	for i, v := range s.w.putOff {
-		s.set(v.name, &s.w.putOff[i].value, v.local, support)
-	}
-	s.w.putOff = nil
-}
-
-func (s *Session) putBackBySet() {
 	for _, v := range s.w.putOff {
-		command, _ := setCommand(v.name, v.value, v.local)
-		s.backend.define(v.name)
-		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
+		if v.masked {
+			s.copySetting(keptPrefix+v.name, v.name)
+		}
+		if s.set(v.name, &v.value, v.local, support); v.masked {
+			s.copySetting(v.name, keptPrefix+v.name)
+		}
 	}
-	s.run(sqlNothing, support) // and pg_stat_activity does not go on showing
 	s.w.putOff = nil
 }
 
@@ -129,6 +178,8 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	switch {
 	case s.mayStartOver() && (tells || !anyQuery(stmts) && anyOf(stmts, markable|effects.Holds)):
 		return restartWith(needs{startup: w.early})
+	case tells && s.pin != 0:
+		return refuseWith(errSnapshotTaken)
 	case tells:
 		return giveUpWith(errSnapshotTaken)
 	}
@@ -136,7 +187,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 }
 
 var errSnapshotTaken = explained(because(replay.BackendUnfit, newError(codeSerialization, "the snapshot has been taken too early")),
-	"A query has put back a setting from the startup packet after RESET, and the transaction is too large to start over.", "Reset it before the transaction.")
+	"A query has put back a setting from the startup packet after RESET, and the transaction cannot start over.", "Reset it before the transaction.")
 
 func (s *Session) mayStartOver() bool {
 	return s.movable() && s.w.flags&markable == 0 && !s.w.journal.Dropped()

@@ -76,6 +76,7 @@ func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 		w.delta.Release(st.Name, sentAt, w.pending <= 1)
 	} else {
 		w.delta.RollBackTo(st.Name, sentAt)
+		w.putOffAgain()
 	}
 }
 
@@ -150,7 +151,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	if st.Kind == effects.Savepoint {
 		w.delta.Append(session.Savepoint, st.Name)
 	}
-	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
+	if w.notePutOff(st); st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
 		w.delta.Append(session.ResetAll, "")
 		w.unreported = true
 	}

@@ -1,9 +1,8 @@
 """A custom setting's value from the startup packet stands in no statement's text, as directly.
 
-Steps: a session with such a value is pinned by a temporary table, and the server logs statements without their parameters. It begins a block with RESET and SAVEPOINT. With CONTROL=1 it is not pinned.
+Steps: a session with such a value is pinned by a temporary table, and the server logs statements without their parameters. Its blocks begin with RESET, and then a savepoint or a use of the setting. With CONTROL=1 it is not pinned.
 Expected: no logged statement has the value.
-Today: the proxy's SET has it.
-Cause: Session.putBackBefore (internal/relay/restore.go) uses SET, since set_config would take the block's snapshot too early.
+Before: the proxy's SET has it.
 """
 
 import os
@@ -15,8 +14,9 @@ def steps(db):
     client = db.connect(options="-c app.key=sesame")
     if not os.environ.get("CONTROL"):
         client.execute("CREATE TEMP TABLE mine ()")
-    for sql in ["BEGIN", "RESET app.key", "SAVEPOINT s", "SELECT pg_current_xact_id()", "COMMIT"]:
-        client.execute(sql)
+    for second in "SAVEPOINT s", "SHOW app.key", "SET LOCAL app.key = other", "RESET ALL":
+        for sql in ["BEGIN", "RESET app.key", second, "SELECT pg_current_xact_id()", "COMMIT"]:
+            client.execute(sql)
     logged = [line for log in db.dir.rglob("*.log") for line in log.read_text(errors="replace").splitlines()]
     need(any("RESET app.key" in line for line in logged), "the RESET was not logged")
     shown = [line for line in logged if "sesame" in line]
