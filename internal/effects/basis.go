@@ -331,7 +331,10 @@ func (f *facts) add(other *facts) {
 
 // gather adds the facts of all that the statement sets off. Its results are those fields of a Statement.
 func (w *walker) gather() (parseDraws, defersNotices bool) {
-	var late, checks []nodeID
+	var late, checks, callees []nodeID
+	if w.Traits&computesArgument != 0 {
+		callees = slices.Clone(w.Uses)
+	}
 	var free [][]string
 	var switching, running []*node
 	own := w.Flags
@@ -348,11 +351,13 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 		if n.Free != nil {
 			free = append(free, n.Free)
 		}
+		callees = n.computedCallees(callees, f)
 		if w.add(f); f.Flags&defersCode != 0 {
 			late = append(late, f.Uses...)
 		}
 	})
 	w.settleTraits(running, own)
+	w.settleHandedOn(callees)
 	for _, id := range w.Entered {
 		if u := w.catalog.unit(id); u != nil && u.node(id) != nil && u.node(id).Switches != nil {
 			switching = append(switching, u.node(id))

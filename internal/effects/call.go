@@ -50,6 +50,7 @@ type argument struct {
 	tame           func() bool     // see splices.go
 	passedOn       func() bool     // it would be tame if the parameters of its function were; nil means no
 	notNull        func() bool     // it certainly is not NULL, of which texts says nothing
+	computed       func() bool     // it may be a number that is neither a short constant nor handed on; nil means no
 	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
 	null, constant bool
@@ -114,6 +115,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 		args[i].texts = func() []string { return w.texts(arg) }
 		args[i].tame, args[i].literal = func() bool { return w.taming().tame(arg) }, w.isLiteral(arg)
 		args[i].notNull = func() bool { return w.notNull(arg) }
+		args[i].computed = func() bool { return w.mayComputeNumber(arg, false) }
 		if name == "set_config" || name == setsThreshold {
 			constant := w.withoutCasts(arg).GetAConst()
 			args[i].null, args[i].constant = constant.GetIsnull(), constant != nil
@@ -147,9 +149,13 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.Traits |= callsVolatile
 	}
 	if schema != "pg_catalog" || !builtin {
-		found := w.find(name).functions
+		found, sets := w.find(name).functions, len(w.Sets)
 		for _, f := range found {
 			w.callFunction(f, args)
+		}
+		if len(found) > 0 && slices.ContainsFunc(args, func(arg argument) bool { return arg.computed != nil && arg.computed() }) {
+			w.Traits |= computesArgument
+			doubtHandedOn(w.Sets[sets:]) // those of a wrapper
 		}
 		isType := w.useType(name)
 		known = w.callRoutines(name) || known || isType || len(found) > 0

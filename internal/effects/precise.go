@@ -74,6 +74,68 @@ func (w *walker) originOfVariable(v *variable, mayBeAssigned bool) origin {
 	return least
 }
 
+// keepsDigits are the functions that searches put around their words, and that give no number other digits.
+var keepsDigits = setOf("lower upper btrim ltrim rtrim unaccent")
+
+// mayComputeNumber takes an argument of a user's function. Text that is joined together counts only if it is cast.
+func (w *walker) mayComputeNumber(node *pg.Node, cast bool) bool {
+	some := func(nodes ...*pg.Node) bool {
+		return slices.ContainsFunc(nodes, func(node *pg.Node) bool { return w.mayComputeNumber(node, cast) })
+	}
+	switch n := node.GetNode().(type) {
+	case *pg.Node_NamedArgExpr:
+		return some(n.NamedArgExpr.Arg)
+	case *pg.Node_TypeCast:
+		return w.mayComputeNumber(n.TypeCast.Arg, true)
+	case *pg.Node_CoalesceExpr:
+		return some(n.CoalesceExpr.Args...)
+	case *pg.Node_AConst:
+		return w.inCatalog && slices.ContainsFunc(w.texts(node), hasPrecise)
+	case *pg.Node_AExpr:
+		if e := n.AExpr; !cast && len(e.Name) == 1 && e.Name[0].GetString_().GetSval() == "||" {
+			return some(e.Lexpr, e.Rexpr)
+		}
+	case *pg.Node_FuncCall:
+		if _, name := w.qualified(n.FuncCall.Funcname); keepsDigits[name] {
+			return some(n.FuncCall.Args...)
+		}
+	}
+	return w.originOf(node, true) == computedNumber
+}
+
+// settleHandedOn doubts the values that functions give to settings as they get them, if a call on the way may have computed one.
+// callees is what the code with such a call sets off.
+func (w *walker) settleHandedOn(callees []nodeID) {
+	handsOn := func(set Setting) bool { return set.HandedOn }
+	if w.Traits &^= computesArgument; !slices.ContainsFunc(w.Sets, handsOn) {
+		return
+	}
+	w.follow(callees, func(_ *node, f *facts) {
+		if slices.ContainsFunc(f.Sets, handsOn) {
+			doubtHandedOn(w.Sets)
+		}
+	})
+}
+
+func doubtHandedOn(sets []Setting) {
+	for i := range sets {
+		sets[i].Precise = sets[i].Precise || sets[i].HandedOn
+	}
+}
+
+// computedCallees appends those of a node. The arguments of a stored expression's calls are not known.
+func (n *node) computedCallees(callees []nodeID, f *facts) []nodeID {
+	if f.Traits&computesArgument != 0 {
+		return append(callees, f.Uses...)
+	}
+	for _, id := range n.Uses {
+		if id.kind() == ofFunction && id.unit() != n.ID.unit() {
+			callees = append(callees, id)
+		}
+	}
+	return callees
+}
+
 // noteDigits takes the value that code gives to a setting, if a module may own that.
 func (s *Setting) noteDigits(value argument) {
 	if !value.constant && !s.Local && strings.Contains(s.Name, ".") {

@@ -69,6 +69,9 @@ const (
 	SpellsOpaque          // a seed, or LOAD
 )
 
+// computesArgument is only gathered. It means that a user's function may be given a number that no numeral spells.
+const computesArgument = SpellsOpaque >> 1
+
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged

@@ -321,6 +321,25 @@ var readBackScripts = map[string]string{
 		a: Query create function limit_it() returns real language sql return set_limit((select v::real from t))
 		a: Query create function loosen(x text) returns text language sql as $$ select set_config('pg_trgm.similarity_threshold', x, false) $$
 		a: disconnect` + keepsDigits("tune()") + keepsDigits("limit_it()") + keepsDigits("loosen(v) > '' from t") + keepsDigits("set_limit(v::real) from t"),
+	"a real setting that is computed for a wrapper": `
+		r: Query create extension pg_trgm
+		a: Query create function tune(x real) returns real language plpgsql as $$ begin return set_limit(x); end $$
+		a: Query create function above(x real) returns real language plpgsql as $$ begin return tune((x + 0.0000001)::real); end $$
+		a: Query create function by_variable(x real) returns real language plpgsql as $$ declare y real := x + 0.0000001; begin return tune(y); end $$
+		a: Query create function in_place(x real) returns real language plpgsql as $$ begin x := x + 0.0000001; return tune(x); end $$
+		a: Query create function stored(x real) returns real language sql return tune((x + 0.0000001)::real)
+		a: Query create function fixed(x real) returns real language sql as $$ select tune(0.5000001) $$
+		a: Query create function set_var(k text, v text) returns text language sql as $$ select set_config(k, v, false) $$
+		a: disconnect` + keepsDigits("above(0.5)") + keepsDigits("tune(x => (0.5 + 0.0000001)::real)") + keepsDigits("by_variable(0.5)") +
+		keepsDigits("in_place(0.5)") + keepsDigits("stored(0.5)") + keepsDigits("fixed(0.5)") +
+		keepsDigits("set_var('pg_trgm.similarity_threshold', (0.5 + 0.0000001)::text)"),
+	"a real setting that wrappers hand on": `
+		r: Query create extension pg_trgm
+		a: Query create function tune(x real) returns real language plpgsql as $$ begin return set_limit(x); end $$
+		a: Query create function search(q text, x real) returns real language plpgsql as $$ begin return tune(x) + length(q); end $$
+		a: Run select search('%' || lower($1) || '%', 0.4) <- abc | Sync
+		MOVE
+		a: Query select show_limit(), txid_current() > 0`,
 	"a real setting that code puts back": `
 		r: Query create extension pg_trgm
 		a: Query create function search() returns void language plpgsql as $$ declare was real := show_limit(); begin perform set_limit(0.4); perform set_limit(was); end $$

@@ -3,8 +3,8 @@
 Steps: a function passes its argument to set_limit. Another function, or the statement, computes 0.5000001 for it from a spelt 0.5.
 The session then compares two words whose similarity is 0.5, on several backends.
 Expected: they never match, as directly.
-Today: they match on the other backends.
-Cause: the server shows 0.5, and Numerals.Exact (internal/session/reals.go) takes the statement's 0.5 for the argument.
+Before: they match on the other backends.
+Cause: the server shows 0.5, and Numerals.Exact (internal/session/reals.go) took the statement's 0.5 for the argument.
 """
 
 from lib import ask, case, refused
