@@ -304,7 +304,8 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	}
 	w.sqlBody(n.SQL, nil)
 	w.plpgsqlBody(n.PLpgSQL, unknownValues(n.Params))
-	if len(w.Sets) > 0 && hasPrecise(n.SQL+n.PLpgSQL) {
+	if len(w.Sets)+len(w.Uses) > 0 && hasPrecise(n.SQL+n.PLpgSQL) {
+		w.Traits |= computesArgument
 		for i := range w.Sets {
 			w.Sets[i].Precise = true
 		}

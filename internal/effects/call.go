@@ -50,7 +50,7 @@ type argument struct {
 	tame           func() bool     // see splices.go
 	passedOn       func() bool     // it would be tame if the parameters of its function were; nil means no
 	notNull        func() bool     // it certainly is not NULL, of which texts says nothing
-	computed       func() bool     // it may be a number that is neither a short constant nor handed on; nil means no
+	computed       func() bool     // it may be a number that is neither a constant nor handed on; nil means no
 	literal        bool            // it is constant text
 	param          int             // the bound parameter that it is, if any
 	null, constant bool

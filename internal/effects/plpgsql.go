@@ -76,7 +76,9 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 		if inner.variables = body.variables; body.flags&leans != 0 {
 			inner.leanOnAny()
 		}
-		inner.declares(&body)
+		if inner.declares(&body); body.changesUnlisted {
+			inner.Traits |= computesArgument
+		}
 		for i, p := range body.pieces {
 			p.place = i + 1
 			inner.assign(p)
@@ -165,6 +167,8 @@ type cutter struct {
 	unqualified    []string    // those of types that the search path resolves
 	qualified      [][2]string // each of the others, after the name that precedes it
 	trapsUndefined bool
+
+	changesUnlisted bool // it gives a value to a parameter that is not among the variables
 }
 
 // cut tells whether the body could be read.
@@ -224,6 +228,8 @@ func (c *cutter) spoil(tokens []token) {
 	for _, t := range tokens {
 		if v := c.variables[c.variableName(t)]; v != nil {
 			v.spoiled, v.argument = true, false
+		} else if c.variableName(t) != "" {
+			c.changesUnlisted = true
 		}
 	}
 }
@@ -321,6 +327,7 @@ func (c *cutter) give(target, value []token) {
 	p := piece{sql: "select " + c.textOf(value)}
 	if len(value) != 1 || !c.is(value[0], "null") {
 		p.assigns = c.variableName(target[0])
+		c.changesUnlisted = c.changesUnlisted || c.variables[p.assigns] == nil
 		p.appends = slices.ContainsFunc(value, func(t token) bool { return c.variableName(t) == p.assigns })
 	}
 	c.pieces = append(c.pieces, p)

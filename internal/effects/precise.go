@@ -89,8 +89,6 @@ func (w *walker) mayComputeNumber(node *pg.Node, cast bool) bool {
 		return w.mayComputeNumber(n.TypeCast.Arg, true)
 	case *pg.Node_CoalesceExpr:
 		return some(n.CoalesceExpr.Args...)
-	case *pg.Node_AConst:
-		return w.inCatalog && slices.ContainsFunc(w.texts(node), hasPrecise)
 	case *pg.Node_AExpr:
 		if e := n.AExpr; !cast && len(e.Name) == 1 && e.Name[0].GetString_().GetSval() == "||" {
 			return some(e.Lexpr, e.Rexpr)

@@ -65,7 +65,7 @@ var fates = []struct {
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
-	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled", "doom doomIfCommitted made mayMake drawn"},
+	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled late", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused; routing: read; quarantine: released; draws: rowsSince", "doubt marked proven uncovered locking replied"},
 	{summedUp, "schemaChange: changes untold besideWrites asked announcement publishing; draws: setsBack justSet", "debts"},
 	{derived, "txn: recovered attempts cutShorts misfits", "a successor counts its own runs"},
@@ -86,7 +86,7 @@ var fates = []struct {
 		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
-		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered; freeText: ran unasked;
+		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;
 		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known unfinished within doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

@@ -332,7 +332,7 @@ var readBackScripts = map[string]string{
 		a: Query create function set_var(k text, v text) returns text language sql as $$ select set_config(k, v, false) $$
 		a: disconnect` + keepsDigits("above(0.5)") + keepsDigits("tune(x => (0.5 + 0.0000001)::real)") + keepsDigits("by_variable(0.5)") +
 		keepsDigits("in_place(0.5)") + keepsDigits("stored(0.5)") + keepsDigits("fixed(0.5)") +
-		keepsDigits("set_var('pg_trgm.similarity_threshold', (0.5 + 0.0000001)::text)"),
+		keepsDigits("set_var('pg_trgm.similarity_threshold', (0.5 + 0.0000001)::text) > ''"),
 	"a real setting that wrappers hand on": `
 		r: Query create extension pg_trgm
 		a: Query create function tune(x real) returns real language plpgsql as $$ begin return set_limit(x); end $$
