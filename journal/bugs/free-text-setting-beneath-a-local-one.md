@@ -1,6 +1,7 @@
 # Free text's change of a setting was lost after SET LOCAL
 
-Status: partly fixed
+Status: fixed
+Cases: `trigger_state_lost_with_a_commits_reply`
 
 **Found by** the tester of clients, a model. A block ran `SET LOCAL search_path`, and free text set it for the session. After a failover in the commit, the next write went to the former tenant. With no fault, free text's reset of such a setting was lost.
 
@@ -12,6 +13,6 @@ Status: partly fixed
 
 **Cost.** One more round trip in such a commit. A transaction with both `SET LOCAL` and free text, whose commit's reply is lost, is acknowledged but its session ends.
 
-**Left.** A temporary or uncommitted trigger that spells such a change is not doubted in this way, so that migrations outlive a failover. The open case `trigger_state_lost_with_a_commits_reply` shows it for an uncommitted one. With a trigger on a temporary table it did not reproduce: the session ended.
+**Triggers that the block has made.** The same doubt holds for a setting if any stored code, or the block's own definitions, spell a change of it. Other migrations with `SET LOCAL` outlive a failover. A block that makes a deferrable trigger and then writes is always doubted, since that runs after the last question.
 
-**Test.** `TestFreeTextLosesNothingUntoldWithItsBackend`, and "free text that resets what has a local value" of `TestStateIsReadBackOrItsUseFails`.
+**Test.** The case, `TestFreeTextLosesNothingUntoldWithItsBackend`, and "free text that resets what has a local value" of `TestStateIsReadBackOrItsUseFails`.
