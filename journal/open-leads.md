@@ -15,7 +15,6 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A session got 08006 at a worker's death, after a `set_config` with a computed name had failed with 42602 and it had read that name | Five times in five | Without that death it goes on |
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
 | psycopg 3.1 raises `IndexError` in place of 40001, as it leaves a pipeline after a failover | 2 of 36 runs of `pipeline_error_taken_for_notice` | By its source, it expects one result for a Sync, and fails so if an error comes before it has finished sending. That was not shown on a direct connection. The application gets an exception either way |
-| `DEALLOCATE ALL` in free text gets 08007, or an error that names a statement of the proxy's | Seen | The 08007 also comes on 876e990 |
 | asyncpg's pool got 08003 under faults | Four times, in about 70,000 transactions of all drivers | Nothing had been stored |
 | Two sessions that were due to end showed no FATAL | In one overloaded failover of three | Nothing |
 | With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says 42501 |
