@@ -81,7 +81,7 @@ var fates = []struct {
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape;
 		attempt: exposure sending passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen
 			snapshotTaken borrower unreported toRevise rewritten shift;
-		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early putOff used fetchedEarly;
+		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early putOff putOffAt used fetchedEarly;
 		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh behindLeaver refreshSince partSince refreshAfterLoss;
 		introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
