@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -24,13 +25,25 @@ type batch struct {
 // noteArrival comes before the input is taken in.
 func (s *Session) noteArrival(size int) {
 	r, a := s.r, &s.w.arrivals
+	at := cmp.Or(s.heldAt, r.now)
 	if len(s.w.unread()) == 0 {
-		a.latest, a.earlier = batch{at: r.now}, nil
-	} else if r.now-a.latest.at >= r.waitStep() {
+		a.latest, a.earlier = batch{at: at}, nil
+	} else if at-a.latest.at >= r.waitStep() {
 		a.earlier = slices.DeleteFunc(append(a.earlier, a.latest), func(b batch) bool { return r.now-b.at > r.cfg.Hold })
-		a.latest = batch{at: r.now}
+		a.latest = batch{at: at}
 	}
 	a.latest.size += size
+}
+
+// noteHeld follows each decision whether to read on. In an outage, what the socket has held counts from when the reading stopped.
+func (s *Session) noteHeld(stopped bool) {
+	if stopped {
+		s.heldAt = cmp.Or(s.heldAt, s.r.now)
+	} else if s.heldAt != 0 {
+		if link, tells := s.client.Link().(interface{ Unread() bool }); s.r.serving() || !tells || !link.Unread() {
+			s.heldAt = 0
+		}
+	}
 }
 
 // of returns when the first of the last so many bytes came, or zero if that was before any that it knows of.

@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/outbox"
 	"holdfast/internal/wire"
 )
 
@@ -57,5 +59,45 @@ func TestPipelinedRequestsWaitForAPrimaryTogether(t *testing.T) {
 				t.Errorf("the new primary served %d of %d", served, len(sent))
 			}
 		})
+	}
+}
+
+// socket keeps the input that its session does not read.
+type socket struct {
+	*pipe
+	held []byte
+}
+
+func (s *socket) Unread() bool { return !s.paused && len(s.held) > 0 }
+
+func TestInputThatIsNotReadYetWaitsForAPrimaryToo(t *testing.T) {
+	const count, readSize = 900, 64 << 10
+	w := newSimulation(t, 1, 1)
+	c, hold := w.newClient(), w.relay.cfg.Hold
+	request := encode(&pgproto3.Query{String: insertRow + string(bytes.Repeat([]byte(" "), 1000))})
+	link := &socket{c.link, bytes.Repeat(request, count)}
+	c.s.client = outbox.To(link)
+	w.crash()
+	w.play(time.Second)
+	refusals := func(d time.Duration) (n int) {
+		for end := w.now + d; w.now < end; w.play(20 * time.Millisecond) {
+			for link.Unread() {
+				read := link.held[:min(len(link.held), readSize)]
+				link.held = link.held[len(read):]
+				c.s.Receive(read)
+			}
+			for msg := link.next(); msg != nil; msg = link.next() {
+				if msg[0] == wire.ErrorResponse && string(wire.Field(msg, 'C')) == codeNoPrimary {
+					n++
+				}
+			}
+		}
+		return n
+	}
+	for _, want := range []int{count, 1} { // a later request has its own time
+		if early, late := refusals(hold*9/10), refusals(hold/10); early != 0 || late != want {
+			t.Fatalf("%d requests were refused early and %d in time, want %d", early, late, want)
+		}
+		link.held = request
 	}
 }

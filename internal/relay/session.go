@@ -29,6 +29,7 @@ type Session struct {
 	since   time.Duration
 	readyAt time.Duration // when its latest request ended
 	place   time.Duration // since when its client is taken to have waited for that
+	heldAt  time.Duration // since when its input may have waited in the socket, or zero
 
 	preamble preamble
 
@@ -225,7 +226,9 @@ func (s *Session) runSteps() {
 
 // throttle stops reading from a client who is far ahead of the server.
 func (s *Session) throttle() {
-	s.client.Throttle(s.w.wait != forInput && len(s.w.unread()) > highWater)
+	stop := s.w.wait != forInput && len(s.w.unread()) > highWater
+	s.client.Throttle(stop)
+	s.noteHeld(stop)
 }
 
 // step makes progress or parks the session. It takes a message off the input

@@ -1,7 +1,7 @@
 # Pipelined requests each waited 10 s for a primary
 
-Status: fixed
-Cases: `pipelined_requests_wait_in_turn`
+Status: partly fixed
+Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (open)
 
 **Found by** the tester of the core, a model. With no primary, three requests that were sent together got 57P03 after 9.5, 19 and 28.5 s. Commit e453cbd does the same.
 
@@ -11,7 +11,10 @@ Cases: `pipelined_requests_wait_in_turn`
 
 Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool. A new worker counts the later requests' waits from its own start.
 
+**A long pipeline** still waited anew for each 256 KiB, as `long_pipeline_waits_in_turn` of a later tester, a model, showed. The session stops reading there, and dated the rest by when it read it.
+In an outage it now dates all input by when it stopped, until the socket is empty. So a request that joins such a backlog can be refused early. That takes a system call for each of those reads.
+
 **Cost.** Two comparisons for each read from a client, and at most 40 entries for a session whose input is waiting.
 A proxy's own freeze counts as an outage. After one of 12 s it refuses every pipelined request that it holds, though the primary is well, where it used to fail only the first. After one of 6 s it serves them.
 
-**Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early.
+**Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early. `TestInputThatIsNotReadYetWaitsForAPrimaryToo` has the long pipeline.
