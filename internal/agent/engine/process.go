@@ -430,6 +430,9 @@ func (p *Process) killAll(main *os.Process) bool {
 		defer main.Kill() //nolint:errcheck // it took the first signal, so it can only be gone already
 	}
 	lock, err := p.lockInfo()
+	var orphaned hangUps
+	mainDied := len(doomed) == 0 || exiting(main.Pid)
+	defer func() { orphaned.close(err == nil) }()
 	// A process that was being forked during one pass is found by the next.
 	for pass, known := 0, 0; err == nil && (pass < 2 || len(doomed) > known); pass++ {
 		var entries []os.DirEntry
@@ -443,7 +446,10 @@ func (p *Process) killAll(main *os.Process) bool {
 				}
 			}
 			if pid, notPID := strconv.Atoi(entry.Name()); notPID == nil && !doomed[pid] && readsFrom(pid, lock) {
-				if doomed[pid] = !p.spares(pid); doomed[pid] && errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
+				if doomed[pid] = !p.spares(pid); doomed[pid] && mainDied {
+					orphaned.add(pid)
+				}
+				if doomed[pid] && errors.Is(syscall.Kill(pid, syscall.SIGKILL), syscall.EPERM) {
 					err = syscall.EPERM
 				}
 			}

@@ -21,6 +21,30 @@ import (
 // Placeholder implements server.Witness.
 func (s *Services) Placeholder() server.Placeholder { return &s.places }
 
+// connectBesideLimit leaves all of a database's CONNECTION LIMIT to the holders. The server lets a superuser
+// past that, but counts it against others, unless it is a WAL sender. Such a one takes only simple queries.
+func (s *Services) connectBesideLimit(ctx context.Context, database string) (*pgx.Conn, error) {
+	conn, err := s.connect(ctx, database)
+	if err != nil {
+		return nil, err
+	}
+	limits, err := conn.PgConn().Exec(ctx, "select from pg_database where datname = current_database() and datconnlimit > 0").ReadAll()
+	if err != nil {
+		conn.Close(ctx)
+		return nil, err
+	}
+	if limits[0].CommandTag.RowsAffected() == 0 {
+		return conn, nil
+	}
+	cfg := conn.Config()
+	cfg.RuntimeParams["replication"], cfg.DefaultQueryExecMode = "database", pgx.QueryExecModeSimpleProtocol
+	if sender, err := pgx.ConnectConfig(ctx, cfg); err == nil { // otherwise the first does for all but a full database
+		conn.Close(ctx)
+		conn = sender
+	}
+	return conn, nil
+}
+
 // placeholder has a connection to each database in which it holds locks.
 type placeholder struct {
 	connect func(ctx context.Context, database string) (*pgx.Conn, error)

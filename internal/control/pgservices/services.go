@@ -105,7 +105,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}
-	s.places.connect, s.places.databases = s.connect, map[string]*placesIn{}
+	s.places.connect, s.places.databases = s.connectBesideLimit, map[string]*placesIn{}
 	s.endings.Run = s.listEndings
 	s.terminates.looks.Run, s.terminates.databases = s.countTerminates, map[string]terminated{}
 	go s.horizons.follow(ctx, s.general)

@@ -2,8 +2,8 @@
 
 Steps: the only client of a database with a limit of 1 takes a lock. The primary crashes. With CONTROL=1 the limit is 10.
 Expected: its unlock returns true.
-Today: FATAL 08006, and all other work in the cluster waits 1 s for that claim.
-Cause: probably the agent's connection that keeps the lock for the holder has the place that the holder's backend needs.
+Before: FATAL 08006, and all other work in the cluster waited 1 s for that claim.
+Cause: the agent's connection that keeps the lock for the holder had the place that the holder's backend needed.
 """
 
 import os
