@@ -1,7 +1,7 @@
 # A CALL committed after its client had had 08007 and looked
 
-Status: fixed
-Cases: `patroni_call_commits_after_08007`, `commit_after_08007_without_an_agent`
+Status: partly fixed
+Cases: `patroni_call_commits_after_08007`, `commit_after_08007_without_an_agent`, `commit_after_08007_without_a_login` (open)
 
 **Found by** a reviewer of the code, a model. The client found no row, called again, and then there were two.
 

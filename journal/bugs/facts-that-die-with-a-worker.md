@@ -1,7 +1,7 @@
 # Why a backend ended dies with its worker
 
-Status: fixed
-Cases: `terminate_undone_by_a_quick_worker`
+Status: partly fixed
+Cases: `terminate_undone_by_a_quick_worker`, `failover_forgets_a_terminate` (open)
 
 **Found by** the developer of [a new worker's recovery](new-worker-has-fewer-facts.md), and shown by its tester, both models. A write whose backend was terminated directly runs again. The case fails on e453cbd too.
 

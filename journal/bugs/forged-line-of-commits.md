@@ -1,7 +1,7 @@
 # A role could put a line of `holdfast commits` in another client's name
 
-Status: fixed
-Cases: `forged_line_of_commits`, K33
+Status: partly fixed
+Cases: `forged_line_of_commits`, K33, `commits_believes_a_repeated_marker` (open)
 
 **Found by** the developers, and reproduced by a model.
 

@@ -1,7 +1,7 @@
 # A client whose proxy died was not told that its write might have committed
 
-Status: fixed
-Cases: `proxy_dies_after_commit`, D8, D54
+Status: partly fixed
+Cases: `proxy_dies_after_commit`, D8, D54, `lost_proxy_hides_a_commit` (open)
 
 **Found by** the developers. The connection closed with no 08007, and a driver that then ran the statement again doubled the write.
 

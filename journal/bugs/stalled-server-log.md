@@ -1,7 +1,7 @@
 # With the disk of the server's messages stalled, a statement hangs
 
 Status: partly fixed
-Cases: `stalled_log_file_hangs_errors`
+Cases: `stalled_log_file_hangs_errors`, `stalled_log_hangs_a_statement` (open)
 
 **Found by** the tester of the operator's tools, a model.
 

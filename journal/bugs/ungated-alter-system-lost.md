@@ -1,7 +1,7 @@
 # Without the gate, a direct `ALTER SYSTEM` can be lost
 
-Status: fixed
-Cases: `ungated_alter_system_lost`
+Status: partly fixed
+Cases: `ungated_alter_system_lost`, `direct_alter_system_beside_a_proxys` (open)
 
 Found by the developers.
 

@@ -7,26 +7,15 @@ Cause: server.log lies in agent.dir (internal/agent/engine/process.go), so a pro
 """
 
 import os
-import subprocess
 
-from lib import HOLDFAST, Hosts, background, case, isolate, kill_family, need, shell, wait_for, within
+from lib import background, case, isolate, own_agent_disk, shell, within
 
 isolate("--mount")
 
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)")
-    db.stop()
-    own, image = db.dir / "db1", db.root / "disk.img"
-    shell(f"mv {own} {own}.old && truncate -s 400M {image} && mkfs.ext4 -q {image} && mkdir {own} && mount -o loop {image} {own}")
-    db.cleanup.callback(shell, f"umount -l {own}")
-    shell(f"mv {own}.old/data {own}.data && cp -a {own}.old/. {own} && mkdir {own}/data && mount --bind {own}.data {own}/data")
-    Hosts(db).power_on(*db.nodes)
-    wait_for(db.healthy, "the cluster did not open again")
-    wait_for(lambda: db.holdfast("switchover", "--to", "db1") and db.roles().get("db1") == "primary", "no switchover")
-    proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf" / "proxy1.toml"], stderr=subprocess.DEVNULL)
-    db.cleanup.callback(kill_family, proxy)
-    need(within(30, db.healthy) and not db.writes_within(15, "INSERT INTO t SELECT 1 FROM pg_sleep(2)"), "the proxy does not serve")
+    own = own_agent_disk(db, primary="db1")
     if not os.environ.get("CONTROL"):
         db.cleanup.callback(shell, f"fsfreeze -u {own}")
         shell(f"fsfreeze -f {own}")

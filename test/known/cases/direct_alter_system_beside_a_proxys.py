@@ -1,0 +1,31 @@
+"""An ALTER SYSTEM that has succeeded on a direct connection survives a failover, also on a primary with no gate.
+
+Steps: a proxy's client binds such a statement. The primary's agent freezes, as the loss of its host would have it a moment later.
+A direct connection runs another, and the server is killed. With CONTROL=1 the proxy's client does nothing.
+Expected: the direct statement is refused, or the new primary has its value.
+Today: it succeeds, and is lost.
+Cause: the bar on direct statements is lifted for a proxy's (internal/relay/altersystem.go).
+"""
+
+import os
+import select
+
+from lib import Wire, ask, bind, case, failed, message, need, parse, wait_for, within, without_gate
+
+
+def steps(db):
+    wait_for(db.could_switch_over, "the standbys are not ready")
+    primary, server, client = db.primary(), db.server(), Wire(db.connect())
+    if not os.environ.get("CONTROL"):
+        client.send(parse("ALTER SYSTEM SET temp_buffers = '55MB'"), bind(), message(b"H"))
+        need(select.select([client.socket], [], [], 45)[0], "the Bind was not answered")
+    db.freeze([db.nodes[primary]["agent_pid"]])
+    answer = ask(server, "ALTER SYSTEM SET work_mem = '77MB'")
+    db.crash(primary)
+    need(db.writes_within(30, "CREATE TABLE IF NOT EXISTS t ()") is None, "no primary served within 30 s of the crash")
+    assert failed(answer) or within(3, lambda: db.once("SELECT count(*) FROM pg_file_settings WHERE setting = '77MB'") == 1), \
+        "the statement succeeded, and the new primary lacks its value"
+
+
+without_gate()
+case(steps)
