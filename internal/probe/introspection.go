@@ -32,9 +32,9 @@ func resets(function, argument string) string {
  then @concat(@current_setting('` + ResetsPrefix + function + `', true), @set_config('` + ResetsPrefix + function + `', '', true)) end`)
 }
 
-// Statements lists the statement named by the text $1, and those under clients' own names, between spaces. Each
-// is its name and, if PREPARE made it, a colon and its text. Both are in the client's encoding, and in hex.
-var Statements = Qualified(listStatements + ` from @pg_prepared_statement() where name = $1 or not @starts_with(name, 'holdfast.')`)
-
-const listStatements = `select @string_agg(@concat_ws(':', @encode(@convert_to(name, @pg_client_encoding()), 'hex'),
-  case when from_sql then @encode(@convert_to(statement, @pg_client_encoding()), 'hex') end), ' ')`
+// Statements lists the statement named by the text $1, and those under clients' own names, between spaces. Each is its name and,
+// if PREPARE has made it since that one, a colon and its text. Both are in the client's encoding, and in hex.
+var Statements = Qualified(`select @string_agg(@concat_ws(':', @encode(@convert_to(name, @pg_client_encoding()), 'hex'),
+  case when from_sql and (prepare_time >= (select prepare_time from @pg_prepared_statement() where name = $1)) is not false
+   then @encode(@convert_to(statement, @pg_client_encoding()), 'hex') end), ' ')
+ from @pg_prepared_statement() where name = $1 or not @starts_with(name, 'holdfast.')`)

@@ -10,8 +10,9 @@ var Assigned = Qualified(`select @string_agg(@concat(@encode(@convert_to(@lower(
   @current_setting(n, true) v where v is not null`)
 
 // AllHoldings is Holdings after a statement that may have done anything. Two more columns tell
-// whether the backend listens, and list what PREPARE has made, as Statements does.
-var AllHoldings = Holdings + Qualified(`, exists (select from @pg_listening_channels()), (`+listStatements+` from @pg_prepared_statement() where from_sql)`)
+// whether the backend listens, and list the names of what PREPARE has made, as Statements does.
+var AllHoldings = Holdings + Qualified(`, exists (select from @pg_listening_channels()),
+ (select @string_agg(@encode(@convert_to(name, @pg_client_encoding()), 'hex'), ' ') from @pg_prepared_statement() where from_sql)`)
 
 // HoldingsSoFar is AllHoldings within the transaction, which it must not fail. So it converts no text, and tells a new temporary
 // table by the lock on its schema, as some owners revoke pg_depend. It takes any advisory lock for the session's.

@@ -487,13 +487,19 @@ func (b *Backend) forget(e *expect) {
 		b.portalLeft = true
 	case replicaPosition:
 		b.probeFailed(e.oid)
+	case statementClosed:
+		b.mayStillHave(e.name)
 	}
 	if e.st == nil {
 		return
 	}
+	if e.st == sqlSentinel && e.s != nil {
+		e.s.w.exposed = nil // the code behind it has not run either
+	}
 	if delete(b.statements, e.name); e.name == "" {
 		b.unnamed = nil
 	}
+	b.mayStillHave(e.name)
 }
 
 // orphan drops the replies that are owed to a session.

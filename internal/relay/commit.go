@@ -287,8 +287,9 @@ func (s *Session) finish() {
 	}
 	if !w.commit.Failed() || w.commit.ByItself() {
 		s.keepChanges(&b.settings)
-		// RESET ALL passes over a setting whose local value is the default, so the one beneath may be back.
-		b.tainted = b.tainted || w.delta.Any(session.ResetAll) && w.delta.Any(session.Localized|session.Unsure)
+		if w.delta.Any(session.ResetAll) && w.delta.Any(session.Localized|session.Unsure) {
+			b.soiledBy = s // in case RESET ALL has left more than passedOver knows of
+		}
 	}
 	if w.seat == alone { // see noteEnd
 		s.noteParameters()

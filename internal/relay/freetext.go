@@ -42,12 +42,13 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
 	var spelt effects.Traits
 	var texts [][]byte
+	fetches := false // from a cursor whose query may have some
 	for i := range stmts {
 		st, own := &stmts[i], [][]byte(nil)
 		if body := s.executes(st); body != nil && body[0].Splices {
 			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
 		}
-		if !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
+		if fetches = fetches || st.Fetches && s.w.holdings.text.ran; !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
 			continue
 		}
 		if c := &s.w.script; c.active && c.msg[0] == wire.Query {
@@ -57,7 +58,7 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
 		}
 		spelt, texts = spelt|st.Traits, append(texts, own...)
 	}
-	if texts == nil {
+	if texts == nil && !fetches {
 		return true
 	}
 	for _, text := range texts {
@@ -116,11 +117,7 @@ func (s *Session) askWhatTextHolds() {
 func (s *Session) gotWhatTextHolds(role role, row *wire.Reader) {
 	w, b := s.w, s.backend
 	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
-	known := func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) }
-	if maps.DeleteFunc(prepared, known); role == epilogue {
-		s.adoptStatements(prepared)
-		maps.DeleteFunc(prepared, known)
-	}
+	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
 		b.usedTemp, b.private = true, true // see noteSoil
 		s.noteTemporarySchema()

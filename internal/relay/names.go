@@ -23,6 +23,16 @@ var (
 	sqlSentinel = session.Own("-- sentinel")
 )
 
+// nobodys stands for whatever a backend may have under a client's name. It is closed before any code or SQL can name it.
+var nobodys = new(session.Statement)
+
+// mayStillHave follows a message about a statement that has failed, or that the server has skipped.
+func (b *Backend) mayStillHave(name string) {
+	if name != "" && !reserved([]byte(name)) {
+		b.statements[name] = &prepared{st: nobodys, doubted: true}
+	}
+}
+
 type namedStatement struct {
 	name string
 	st   *session.Statement
@@ -124,7 +134,7 @@ func (s *Session) gotStatements(list []byte) {
 	s.adoptStatements(listed)
 }
 
-// adoptStatements gives the session those that its code has prepared.
+// adoptStatements gives the session those that its code has prepared. Only those have a text in the answer.
 func (s *Session) adoptStatements(listed map[string][]byte) {
 	b, lexing := s.backend, s.reported().Lexing
 	for name, source := range listed {

@@ -91,6 +91,7 @@ const (
 	changedNames
 	sequencesCleared
 	portalClosed
+	statementClosed
 	blockOpened
 	refusal // its error stands for the attempt's refusal
 	markerWritten
@@ -216,7 +217,9 @@ func (s *Session) endSegment() {
 
 // sendClose drops a statement ('S') or a portal ('P').
 func (s *Session) sendClose(kind byte, name string, role role) {
-	s.send(s.r.named(wire.Close, kind, name), role)
+	if e := s.send(s.r.named(wire.Close, kind, name), role); kind == 'S' {
+		e.reads, e.name = statementClosed, name
+	}
 }
 
 // named builds a Close or a Describe.

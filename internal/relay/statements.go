@@ -228,7 +228,7 @@ func (s *Session) makeRoom(name string, role role) {
 	const sample = 32 // enough to spare all that the current request has just used
 	oldest, used, seen := "", b.uses+1, 0
 	for other, p := range b.statements {
-		if p.used < used {
+		if p.used < used && other != sqlSentinel.Alias {
 			oldest, used = other, p.used
 		}
 		if seen++; seen == sample {

@@ -97,12 +97,12 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 		for value := range boundValues(bind) {
 			more = s.noteSpelt(value) || more
 		}
-		if s.w.exposed != nil {
-			s.backend.doubtStatements()
-		}
 		if reach = max(reach, speltSettings); more {
 			reach, s.w.holdings.text.unasked = usedSettings, true
 		}
+	}
+	if s.w.exposed != nil && (st.Splices || st.Fetches) {
+		s.backend.doubtStatements()
 	}
 	if text := &s.w.holdings.text; text.ran && st.Fetches {
 		text.unasked = true
@@ -129,9 +129,9 @@ func (s *Session) noteUncataloguedCode(st *effects.Statement) {
 		text := s.w.running()
 		k.spelt.Add(string(text[:min(len(text), longestSpelt)]))
 	}
-	k.madeDeferrable = k.madeDeferrable || st.Traits&effects.AttachesDeferred != 0
-	mayFire := st.Flags&effects.Writes != 0 && (st.RunsCode || st.Flags&effects.Defines != effects.Defines)
+	mayFire := st.Flags&effects.Writes != 0 && (st.MayCommit || st.Flags&effects.Defines != effects.Defines)
 	k.late = k.late || st.Traits&effects.DefersText != 0 || k.madeDeferrable && mayFire
+	k.madeDeferrable = k.madeDeferrable || st.Traits&effects.AttachesDeferred != 0
 }
 
 // mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.

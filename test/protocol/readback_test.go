@@ -160,6 +160,22 @@ var readBackScripts = map[string]string{
 		a: Query execute p
 		a: Run insert into t values (3, '1') | Run select run(v) from t | Run insert into t values (4, '1') | Sync
 		b: Run insert into t values (5, '1') | Sync`,
+	"free text that an error skips": runText + `
+		a: Query prepare p as select 1; execute p
+		b: Query prepare p as select 2
+		b: Parse s select 3 | Sync
+		b: Run select 1 / (txid_current() * 0) | Run select run('abs(1)') | Sync
+		b: Call s | Sync
+		b: Query execute p
+		a: Query execute p
+		c: Run select 1 / (txid_current() * 0) | Run execute p | Sync
+		c: Query select run('abs(1)')
+		c: Query execute p
+		a: Query execute p`,
+	"a cursor's free text that prepares": runText + `
+		a: Query begin; declare c cursor for select run('1; prepare p as select 1')
+		a: Query fetch c
+		a: Query execute p; commit`,
 	"a deferred trigger's free text that deallocates": runText + `
 		a: Query create function late() returns trigger language plpgsql as $$ begin perform run(new.v); return new; end $$
 		a: Query create constraint trigger late after insert on t initially deferred for each row execute function late()
