@@ -11,6 +11,8 @@ Cases: `dead_node_of_two_not_removed`
 
 **Wrong guess.** That start drops the entries that the member does not know to be committed. One could be the standby's claim of an epoch, and its record would then outrank the primary's when it returned. So the member reads its own log first, and does not stand alone if there is such an entry.
 
+A member that is still a learner does not stand alone either, since the other commits without it. A reader of the code, a model, found that it could.
+
 **Limit.** The command still fails then, and if the primary's server has restarted since the standby died. The manual names the two ways out.
 
-**Tests.** The case, and `TestAMemberWithAnUndecidedEntryDoesNotStandAlone`.
+**Tests.** The case, `TestAMemberWithAnUndecidedEntryDoesNotStandAlone` and `TestALearnerDoesNotStandAlone`.

@@ -19,11 +19,7 @@ import (
 // StandAlone starts this member again without the named one, if those are all and they have no leader.
 func (e *Embedded) StandAlone(ctx context.Context, without string) error {
 	etcd := e.etcd.Load()
-	if etcd == nil || etcd.Server.Leader() != 0 {
-		return nil
-	}
-	members := etcd.Server.Cluster().Members()
-	if len(members) != 2 || slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Name != without && m.ID != etcd.Server.MemberID() }) {
+	if etcd == nil || etcd.Server.Leader() != 0 || !isOneOfTwo(etcd.Server.Cluster().Members(), uint64(etcd.Server.MemberID()), without) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 15*leaderlessPatience)
@@ -35,6 +31,13 @@ func (e *Embedded) StandAlone(ctx context.Context, without string) error {
 		}
 	}
 	return errors.New("etcd cannot go on without " + without + ", which may have stored a last change")
+}
+
+// isOneOfTwo is false of a learner, without which the other commits.
+func isOneOfTwo(members []*membership.Member, self uint64, other string) bool {
+	isSelf := func(m *membership.Member) bool { return uint64(m.ID) == self && !m.IsLearner }
+	isOther := func(m *membership.Member) bool { return uint64(m.ID) != self && m.Name == other }
+	return len(members) == 2 && slices.ContainsFunc(members, isSelf) && slices.ContainsFunc(members, isOther)
 }
 
 // knowsEachOutcome reports whether this stopped member has committed its whole log. To stand alone drops the rest, which the other may have acted on.
