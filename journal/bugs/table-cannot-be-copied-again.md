@@ -15,4 +15,8 @@ The agent copies most tables again, but [not those that could lose rows by it](.
 | Read the missing changes from a copy of the subscription's slot, from the table's own position | The server begins at the confirmed position all the same, although `restart_lsn` was early enough. The row did not come |
 | Make a spare copy of that slot while a table is being synchronised | `DROP SUBSCRIPTION` left it on the publisher, where it keeps all log. The agent cannot log in there any more by then |
 
+**Why the missing slot proves nothing.** Only a worker that has caught up drops it, and the apply worker waits for that one. So a copy of the subscription's slot would be right if the primary was lost just then.
+But it would skip rows if the worker was terminated first, and the apply worker went on. Neither that abort nor passing over a change commits anything, so the standbys' log can be the same in both histories.
+Only a process on the old primary can tell them apart, and the agent is that process.
+
 **Reviewed** by a reviewer of the tests, a model. Agreed: the publisher no longer offers those changes, and the table is reported and never counts as ready.
