@@ -1,6 +1,7 @@
 # An adoption changed the time zone
 
 Status: fixed
+Cases: `adopted_backup_loses_its_settings`
 
 **Found by** a tester of the operator's tools, a model, with the case `debian_adoption_changes_settings`, which passes now and is not kept.
 
@@ -8,8 +9,8 @@ Status: fixed
 
 **Cause.** The agent wrote an empty `postgresql.conf`, though `postmaster.opts` named the real one.
 
-**Fix.** `postgres/outerconf.go`. A single-user server reads that file and its includes, and the settings that bear on answers go into the data directory's file, which standbys and backups copy. If the file is gone and there is no other, the adoption is refused. A base backup names no file, so its settings are still the operator's to copy, as are those of a command line.
+**Fix.** `postgres/outerconf.go`. A single-user server reads that file and its includes, and the settings that bear on answers go into the data directory's file, which standbys and backups copy. If the file is gone and there is no other, the adoption is refused. So is that of a base backup, which names no file, until it has a `postgresql.conf` or `agent.settings` has a time zone. The settings of a command line are still the operator's to copy.
 
 **Cost.** One more run of a single-user server in such an adoption.
 
-**Test.** `TestAdoptionKeepsSettingsFromOutsideTheDataDirectory`.
+**Test.** `TestAdoptionKeepsSettingsFromOutsideTheDataDirectory`, and the case.

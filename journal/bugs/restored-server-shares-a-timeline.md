@@ -1,7 +1,7 @@
 # A restored plain server shared a timeline with its old cluster
 
 Status: fixed
-Cases: `restored_server_shares_a_timeline`
+Cases: `restored_server_shares_a_timeline`, `restored_server_hides_its_timeline`
 
 **Found by** the tester of the operator's tools, a model. A cluster that was founded on it could never archive two files, and an older backup restored half of the rows.
 
@@ -9,6 +9,8 @@ Cases: `restored_server_shares_a_timeline`
 
 **Fix.** An adoption fetches its own timeline's history from the archive, and is refused if that forks elsewhere. It uses the `restore_command` in `agent.settings`, or else the one that recovered the database.
 
-**Limit.** With neither command it cannot look, and `holdfast check` reports the refused files as before.
+With neither it cannot look, so it asks for one. It does not if an agent has run on that timeline, or its history file counts as archived.
 
-**Test.** The case. The finder's passed too, and accepted either a refusal or a sound archive.
+**Limit.** That is only for a database that comes from a Holdfast cluster.
+
+**Test.** The cases. The finder's passed too, and accepted either a refusal or a sound archive.

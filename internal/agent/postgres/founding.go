@@ -79,10 +79,18 @@ func (a *archiveAccess) checkTimeline(ctx context.Context, args []string) error 
 	}
 	recoveredBy, _, err := a.settingAtStart(ctx, restoreCommand, args)
 	restore, timeline := cmp.Or(a.restore, recoveredBy), control.number("Latest checkpoint's TimeLineID")
-	if err != nil || restore == "" {
+	if err != nil {
 		return err
 	}
 	name := filepath.Base(a.historyPath(timeline))
+	if restore == "" {
+		// An agent has run on that timeline, or the server has had its history from a primary or given it to the archive.
+		if mark, _ := a.readMark(); timeline <= max(mark.Epoch, 1) || exists(a.statusPath(name, done)) {
+			return nil
+		}
+		return fmt.Errorf("%s is on timeline %d, which its cluster may have used too; put a restore_command for the archive in agent.settings, and restart the agent",
+			a.opts.DataDir, timeline)
+	}
 	_, _ = a.run(ctx, restore, name)                   // the database's own command may be outdated
 	text, _ := os.ReadFile(filepath.Join(a.dir, name)) // and the archive seldom has the file
 	if archived, _ := cluster.ParseHistory(text, timeline); a.isNamesake(timeline, archived) {

@@ -80,3 +80,12 @@ func (s *Server) takeOverOuterConf(ctx context.Context) error {
 	s.opts.Log.Info("copying the settings that bear on answers into the data directory", "from", outer)
 	return s.tools.write(s.dataPath(usersConf), append(text, outerConfHeading+formatSettings(taken)...))
 }
+
+// checkBackupsConf refuses a backup of such a server, which does not name the file, unless the operator has seen to the settings.
+func (s *Server) checkBackupsConf() error {
+	if exists(s.dataPath(usersConf)) || exists(s.dataPath(formatFile)) || s.opts.Settings["timezone"] != "" {
+		return nil
+	}
+	return fmt.Errorf("the backup in %s has no %s, as in Debian's layout, so its time zone and the like would change; "+
+		"put the settings that its applications know in agent.settings, timezone among them, or in %s", s.opts.DataDir, usersConf, s.dataPath(usersConf))
+}
