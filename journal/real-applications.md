@@ -52,3 +52,20 @@ a request uses a second connection for its cache. 791f721 allows for that, and s
 ## With no fault
 
 On 7ce6ea7, with programs, servers and proxies on the same 5 cores, medians of five runs of 1.5 s gave these shares of the direct rate: PDO 18%, River 22%, Sequelize 37%, Rails 40%, Django's admin 56% and Miniflux 109%.
+
+## After the fixes for correctness
+
+e453cbd and 92502c0 took turns on a 32-core machine, three runs each, with all thirteen programs and `--faults 6`. The host kept the cores waiting in four of the runs.
+
+| Commit | Rescued | Not rescued | Longest wait, s | Cores kept waiting, s |
+|---|---|---|---|---|
+| e453cbd | 327 of 333 | River 5 and MediaWiki 1, `locks_lost` | 5.0 | 2,139 |
+| 92502c0 | 311 of 316 | Miniflux 5, `locks_lost` | 2.4 | 424 |
+| e453cbd | 295 of 295 | | 1.4 | 3 |
+| 92502c0 | 345 of 346 | Gitea 1, `rows_changed` | 1.7 | 5 |
+| e453cbd | 287 of 288 | Gitea 1, `rows_changed` | 3.7 | 787 |
+| 92502c0 | 314 of 321 | Miniflux 7, `locks_lost` | 2.8 | 768 |
+
+Miniflux's losses looked like a fault of the fixes. With only Miniflux and River on four idle cores, and 12 crashes a run, both builds rescued all: 238 and 242.
+So they were probably late replays, but why Miniflux's were the late ones is not known. A run of 92502c0 takes 10 to 25 s longer. In the short runs about half of that is in installing the programs.
+That is why three earlier runs of aae0f60 passed a limit of 170 s, which e453cbd kept by 3 to 16 s. In two of those three of e453cbd, MediaWiki met its own race and got 23505.
