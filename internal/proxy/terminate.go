@@ -39,12 +39,16 @@ func (p *Proxy) terminate(ctx context.Context, nodes []control.Node, who relay.I
 		return nil, err
 	}
 	defer conn.Close()
-	look := []question{{text: "BEGIN ISOLATION LEVEL READ COMMITTED"}, {text: probe.OwnRole}, {text: probe.OwnPath}}
-	for _, b := range backends {
-		look = append(look, question{text: probe.Terminate(b.PID, b.Started), read: func([][]byte) { alive = append(alive, b.PID) }})
-	}
-	look = append(look, question{text: "COMMIT"})
+	listsLocks := false // the first look tells
 	for range terminateLooks {
+		look := []question{
+			{text: "BEGIN ISOLATION LEVEL READ COMMITTED"}, {text: probe.OwnRole}, {text: probe.OwnPath},
+			{text: probe.MayListLocks, read: func([][]byte) { listsLocks = true }},
+		}
+		for _, b := range backends {
+			look = append(look, question{text: probe.Terminate(b.PID, b.Started, listsLocks), read: func([][]byte) { alive = append(alive, b.PID) }})
+		}
+		look = append(look, question{text: "COMMIT"})
 		alive = nil
 		if err = inspect(ctx, conn, look, &greeting); err != nil || alive == nil {
 			break

@@ -23,7 +23,7 @@ backend's role and terminates it, and tries again until the backend is gone or a
 Like the agent, the proxy takes the commit's guard first, and spares a backend that waits for the standbys. A new worker has the servers' addresses from the last.
 
 **Limit.** The client must be answered within 10 s, so the backend can outlive the 08007 if the proxy cannot log in either: it is cut off, the role is at its `CONNECTION LIMIT`, or
-only an agent can vouch for the role, as with a certificate or a changed password. So it can if `pg_terminate_backend` is revoked, or its commit has begun.
+only an agent can vouch for the role, as with a certificate or a changed password. So it can if `pg_terminate_backend` is revoked, or its commit record is being written. [A commit that is slow before that](slow-commit-outlives-its-08007.md) is ended.
 
 **Cost.** At a failover such a statement gets its 08007 when the new primary opens, and no longer when it is named. A proxy that terminates backends has one connection beyond its share meanwhile.
 

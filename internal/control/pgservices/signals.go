@@ -14,11 +14,10 @@ import (
 	"holdfast/internal/wait"
 )
 
-// backendQuery finds a backend, and tells whether it waits for the standbys, or
-// for something that it never waits for once its commit has begun. Its start is only
+// backendQuery finds a backend, and tells whether it waits for the standbys, or is blocked. Its start is only
 // a name: a clock can step back, so no order of times says which process is which.
 // A proxy names the backend, so the server's own processes and the agent's are never found.
-const backendQuery = `select (wait_event = 'SyncRep') is true, (wait_event in ('ClientRead', 'PgSleep') or wait_event_type = 'Lock') is true
+const backendQuery = `select (wait_event = 'SyncRep') is true, ` + probe.IsBlocked + ` is true
 from pg_stat_get_activity($1)
 where backend_start = timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microseconds')::interval
   and backend_type = 'client backend' and usesysid is distinct from to_regrole('` + engine.AgentRole + `')`
@@ -28,8 +27,7 @@ where backend_start = timestamptz '2000-01-01 00:00+00' + ($2::int8 || ' microse
 const guardQuery = `select pg_try_advisory_lock(` + probe.GuardClass + `, $1)`
 
 // interruptibleQuery tells whether a backend's commit is one whose wait may be cut short without harm.
-const interruptibleQuery = `select exists (select from pg_locks
-where locktype = 'advisory' and classid = ` + probe.GuardClass + ` and objid = ` + probe.InterruptibleKey + ` and objsubid = 2 and pid = $1)`
+const interruptibleQuery = `select exists (select from pg_locks where ` + probe.IsInterruptible + ` and pid = $1)`
 
 // awaitsStatementQuery tells whether a backend would drop a cancel. One that waits for the rows of a COPY keeps it.
 const awaitsStatementQuery = `select exists (select from pg_stat_get_activity($1) where wait_event = 'ClientRead' and state <> 'disabled')
