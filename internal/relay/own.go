@@ -23,6 +23,8 @@ const (
 	firedDeferred
 	owesLastvalAlone // it may have drawn on a sequence that has no name in its analysis
 	deniedInspection // see noteDenied
+	owesName         // it may have written what only a marker or a name would show its client for
+	namedClient
 )
 
 func (o ownStatements) has(some ownStatements) bool { return o&some != 0 }
@@ -40,6 +42,7 @@ func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 // sendBeforeStatements asks what a replay of them would need, and gives the backend what they may read.
 func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	w := s.w
+	s.nameAhead(stmts, bind)
 	s.notePinHabits(stmts, bind)
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
@@ -79,6 +82,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	case marked:
 		s.mark()
 	case commits:
+		s.nameAtCommit()
 		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
 		w.commit.End()
 	default:

@@ -56,7 +56,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 			s.proveProxy(prelude)
 		}
 		if names {
-			s.run(sqlNameCaller, prelude, s.blankToken())
+			s.nameCaller(prelude)
 		}
 		s.claimSequences(stmts, prelude)
 		s.run(sqlCommit, prelude)

@@ -1,6 +1,6 @@
 # `holdfast commits` left out a lone write that is not understood
 
-Status: partly fixed
+Status: fixed
 Cases: `commits_omits_a_write_not_understood`
 
 **Found by** the tester of the operator's tools, a model. An `INSERT` whose trigger runs SQL from a table left its connection's line at the commit before.
@@ -11,6 +11,6 @@ Cases: `commits_omits_a_write_not_understood`
 
 **Cost.** Three more statements ahead of it, in the same packet.
 
-**Limit.** The finder once saw an `INSERT` pipelined behind a `VACUUM`, with one Sync, left out too. That is not fixed. It is counted among those that name no client. The open case `commits_omits_a_write_behind_vacuum` shows that.
+The finder once saw an `INSERT` pipelined behind a `VACUUM`, with one Sync, left out too. That has [a fix of its own](commits-omits-a-pipelined-write.md).
 
 **Test.** The case.
