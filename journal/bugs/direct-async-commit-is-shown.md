@@ -31,3 +31,25 @@ It was not kept. Every statement of every block waits for a flush and the standb
 
 **Reviewed again** by a tester, a model that wrote none of it. Not agreed that the third attempt failed. With the patch the case passed 4 runs of 4, so it is a fix that works and was turned down for its cost in speed and availability. The figures were not measured again.
 What speaks for leaving it out is that commit e453cbd's promises already exclude this trigger, and that every cluster would pay. Left to try: to hold a reply only up to the last commit record, which would spare a block's own writes the wait.
+
+**Tried a fourth time,** to hold only while the primary has a direct connection. The agent looks every 20 ms for a backend that no proxy has claimed within 300 ms, and treats it as an exposure. The patch is `experiments/visible-commits/hold-for-direct.patch`.
+
+| Run with it, on four shared cores at a load of up to 180 | Result |
+|---|---|
+| The case | Failed. The connection had logged in and committed before the fleet held |
+| The case, with a connection that is 2 s old | Passed |
+| `test/cost`, whose direct connections only read statistics | Six of its ten kinds failed, each a block. TPC-B took eight requests for the frontier, where it may take none |
+| `test/commit`, stopped after 13 of its 51 tests had ended | 12 passed. `TestCutAtEveryMessageWithThePrimaryAlive` got an error that it does not allow, which the load may explain. `TestNoCommitIsShownWhoseWaitWasCutShort`, which had not ended, had given up waiting for the holding to end |
+
+So it is no fix as it stands. To close the gap, each login would have to wait until it is known to be a proxy's or the fleet holds. The gate hears of none unless `log_connections` is on, and a proxy's login looks like any other, since it has the client's role.
+Even then one idle monitoring session gives the whole fleet the third attempt's cost. Rights cannot tell it from a writer, since a role with no grant can still write a temporary table or a large object.
+
+**Other forms, only argued.**
+
+| Form | Why not |
+|---|---|
+| Hold up to the last commit record | No function gives its position, and an unflushed one cannot be read from the log. Each statement would still need an answer from the agent, and on a busy primary some commit is always on its way |
+| Have the gate stop the commit | It has no system call to trap: see the cause |
+| Refuse the setting | It is open to every role, and the marker needs that. Only a module in the server, or a change to its memory, could refuse it, and the server is a stock one |
+
+The third attempt is still the only one that works. It would fail the same six counts of `test/cost`, for every cluster.
