@@ -1,6 +1,11 @@
 package relay
 
-import "holdfast/internal/replay"
+import (
+	"time"
+
+	"holdfast/internal/effects"
+	"holdfast/internal/replay"
+)
 
 // ALTER SYSTEM writes a file and no log, so the barrier behind it proves nothing.
 // Its acknowledgement waits until the agents have passed the change on.
@@ -11,10 +16,22 @@ var errNotCarried = explained(because(replay.NotOnStandby, newError(codeOutcomeU
 var errSpoilsSettings = explained(newError("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),
 	"The statement did not run. The server could not read its settings file any more.", "Choose another name, or use ALTER DATABASE ... SET.")
 
+// permitUse is how long a permit is counted on. The agent's lasts longer, so that the statement has time to run.
+const permitUse = 2 * time.Second
+
+// permitExecute is permitAlterSystem for a portal, which may have been bound long before.
+func (s *Session) permitExecute(stmts []effects.Statement) bool {
+	if s.w.alteredIn == 0 {
+		return true
+	}
+	needs, hidden, _ := s.needsOf(stmts)
+	return (needs|hidden)&effects.AltersSystem == 0 || s.permitAlterSystem()
+}
+
 // permitAlterSystem reports whether the statement may be sent, and else parks the session. A server with no gate makes the frontier wary.
 func (s *Session) permitAlterSystem() bool {
 	r, w := s.r, s.w
-	if w.permitted || !r.frontier.Latest.Wary {
+	if r.now < w.permitted || !r.frontier.Latest.Wary {
 		return true
 	}
 	if !s.caughtUp() {
@@ -23,7 +40,7 @@ func (s *Session) permitAlterSystem() bool {
 	waiting := s.park(forTask)
 	r.world.Permit(func() {
 		if r.now = r.world.Now(); waiting.valid() {
-			w.permitted = true
+			w.permitted = r.now + permitUse
 			s.wake()
 		}
 	})

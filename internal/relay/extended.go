@@ -319,7 +319,7 @@ func (s *Session) execute(msg []byte) {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
 		return
 	}
 	w.pos += len(msg)

@@ -34,10 +34,10 @@ const (
 type lending struct {
 	census    *control.Census // for the next statement
 	targets   *targets
-	hiding    bool   // see lendHidden
-	signed    bool   // see signNotifications
-	permitted bool   // see permitAlterSystem
-	alteredIn uint64 // the epoch of an ALTER SYSTEM that is not known to be carried
+	hiding    bool          // see lendHidden
+	signed    bool          // see signNotifications
+	permitted time.Duration // until when; see permitAlterSystem
+	alteredIn uint64        // the epoch of an ALTER SYSTEM that is not known to be carried
 }
 
 // met returns the needs that the proxy meets for the session.
@@ -80,7 +80,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		return false
 	}
 	if (needs|hidden)&effects.AltersSystem != 0 {
-		if !s.permitAlterSystem() {
+		if bind == nil && !s.permitAlterSystem() {
 			return false
 		}
 		s.w.alteredIn = s.backend.id.Epoch

@@ -1,12 +1,14 @@
 # Without the gate, an `ALTER SYSTEM` that is executed late is refused
 
-Status: open
+Status: fixed
 Cases: `alter_system_outwaits_its_permit`
 
 **Found by** the tester of the fixes to the agent, a model. A proxy's client bound the statement, executed it 7 s later, and got 42501. Nothing had changed.
 
-**Cause.** [The bar on direct statements](ungated-alter-system-lost.md). The proxy has it lifted at Bind, and the agent puts it back after 5 s. That fix stays, since the old bug lost a setting.
+**Cause.** [The bar on direct statements](ungated-alter-system-lost.md). The proxy had it lifted at Bind, and the agent puts it back after 5 s.
 
-**Not tried.** To ask again at Execute, if the permit is old.
+**Fix.** The proxy asks at Execute, and again for a later statement of the same pipeline if the permit is 2 s old.
 
-**Test.** An expected failure in `test/known`.
+**Cost.** None. The call has only moved.
+
+**Test.** The case.
