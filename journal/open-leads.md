@@ -17,7 +17,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | psycopg 3.1 raises `IndexError` in place of 40001, as it leaves a pipeline after a failover | 2 of 36 runs of `pipeline_error_taken_for_notice` | By its source, it expects one result for a Sync, and fails so if an error comes before it has finished sending. That was not shown on a direct connection. The application gets an exception either way |
 | asyncpg's pool got 08003 under faults | Four times, in about 70,000 transactions of all drivers | Nothing had been stored |
 | Two sessions that were due to end showed no FATAL | In one overloaded failover of three | Nothing |
-| With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says 42501 |
+| With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says so. The barrier behind the statement is refused. No fix was tried: a test ahead of it belongs in the prelude, whose errors also end the session |
 | `holdfast check` keeps a warning of the archive for a former primary under Patroni, and with no proxy once said that no standby served reads | Once each | Nothing |
 | "A switchover" of `TestHoldersAndListenersWithTheDefaults/18` failed | Once, on three cores at a load average of 170 | Its 50 reads of a temporary table outlasted the switchover's wait |
 | `standby_dies_before_its_vote` timed out | Once by itself, and once with four other cases at a load average of 270 | Nothing |
