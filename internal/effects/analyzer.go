@@ -15,6 +15,7 @@ import (
 type Analyzer struct {
 	catalog *catalog
 	*memory
+	along string // see Along
 }
 
 // memory is what an analyzer hands on to the next.
@@ -26,7 +27,7 @@ type memory struct {
 
 // NewAnalyzer takes a snapshot of a whole catalog.
 func NewAnalyzer(snapshot []byte) (*Analyzer, error) {
-	a := &Analyzer{emptyCatalog(), &memory{created: time.Now()}}
+	a := &Analyzer{catalog: emptyCatalog(), memory: &memory{created: time.Now()}}
 	a.cache.seed = maphash.MakeSeed()
 	return a.Update(snapshot)
 }
@@ -39,7 +40,7 @@ func (a *Analyzer) Update(snapshot []byte) (*Analyzer, error) {
 	case err != nil:
 		return nil, err
 	case c != a.catalog:
-		return &Analyzer{c, a.memory}, nil
+		return &Analyzer{catalog: c, memory: a.memory}, nil
 	}
 	return a, nil
 }
@@ -81,7 +82,7 @@ func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d dialect) (_ *Query, key
 // takes any input, never returns nil and keeps no reference to text.
 // It can take a second or more, when text is huge or reaches many functions.
 func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
-	return a.analyze(text, lexing, false)
+	return a.narrow(a.analyze(text, lexing, false), text, lexing.dialect(), false)
 }
 
 const (
@@ -99,9 +100,9 @@ const (
 // when it has parsed a lot lately and there are other processors to do that.
 func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
 	if len(text) > maxQuickText {
-		return a.Lookup(text, lexing)
+		return a.narrow(a.Lookup(text, lexing), text, lexing.dialect(), true)
 	}
-	return a.analyze(text, lexing, true)
+	return a.narrow(a.analyze(text, lexing, true), text, lexing.dialect(), true)
 }
 
 // parseQuickly is the part of Quick that needs the parser.
@@ -147,7 +148,8 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
 		}
 		ordinals, rests = ordinalsOf(reads, s), shared.basis()
 	}
-	if query.basis.Store(rests); !cacheable {
+	query.basis.Store(rests)
+	if a.catalog.noteCrowding(query); !cacheable {
 		return query
 	}
 	return a.cache.store(key, text, d, ordinals, query)

@@ -153,8 +153,16 @@ func (w *walker) exact(name string) (string, bool) {
 	return "", false
 }
 
-// find returns all that a name may stand for.
+// find returns all that a name may stand for. One that is computed may have a schema in it.
 func (w *walker) find(name string) *named {
+	if strings.Contains(name, hole) {
+		return w.findAnywhere(name)
+	}
+	return w.catalog.seen(w.findAnywhere(name))
+}
+
+// findAnywhere is find for every session.
+func (w *walker) findAnywhere(name string) *named {
 	if exact, ok := w.exact(name); ok {
 		w.names = append(w.names, exact)
 		return w.catalog.named(exact)
@@ -195,6 +203,10 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 			continue
 		}
 		if seen[id] = true; a.reached.note(id) {
+			continue
+		}
+		if parts, replaced := a.catalog.partsInSight(id); replaced {
+			pending, a.names = append(pending, parts...), append(a.names, "")
 			continue
 		}
 		var n *node
@@ -274,7 +286,7 @@ func (a *analysis) factsOf(n *node) *facts {
 	if !n.hasCode() && !a.catalog.passesToWrapper(n) {
 		return &n.facts
 	}
-	done := n.analysed.latest.Load()
+	done := a.catalog.analysed(n).latest.Load()
 	if done == nil || !a.catalog.holds(done.basis) {
 		if !a.mayTakeTime() {
 			return nil
@@ -286,9 +298,10 @@ func (a *analysis) factsOf(n *node) *facts {
 }
 
 func (c *catalog) analyse(n *node) *codeFacts {
-	n.analysed.mu.Lock()
-	defer n.analysed.mu.Unlock()
-	if done := n.analysed.latest.Load(); done != nil && c.holds(done.basis) {
+	kept := c.analysed(n)
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	if done := kept.latest.Load(); done != nil && c.holds(done.basis) {
 		return done
 	}
 	w := walker{analysis: newAnalysis(c), src: &source{}, inCatalog: true}
@@ -313,7 +326,7 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	rest := w.followPassed(n)
 	w.Uses = append(w.Uses, rest...)
 	done := &codeFacts{w.facts, w.basis()}
-	n.analysed.latest.Store(done)
+	kept.latest.Store(done)
 	return done
 }
 
@@ -340,7 +353,7 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 	var switching, running []*node
 	own := w.Flags
 	w.follow(w.Uses, func(n *node, f *facts) {
-		if n.Flags&runsCode != 0 {
+		if w.catalog.enter(n); n.Flags&runsCode != 0 {
 			running = append(running, n)
 		}
 		if w.noteOtherTables(n); n.Switches != nil {

@@ -30,6 +30,7 @@ const (
 	markNow    = 't' // a string for which mayMeanNow holds
 	markBits   = 'b'
 	markStep   = 'k' // starts a key made by appendStepKey
+	markAlong  = 'a' // and one of a narrowed analysis
 )
 
 // appendKey appends the key of the scanner's text. It fails on a broken text.
@@ -185,7 +186,7 @@ func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query)
 		}
 		key = appendStepKey(key[:0], step, constants.seek(ordinal))
 	}
-	if e := c.get(key); e != nil && e.query != nil && reflect.DeepEqual(e.query.Statements, query.Statements) {
+	if e := c.get(key); e != nil && e.query != nil && e.query.sortedAs(query) && reflect.DeepEqual(e.query.Statements, query.Statements) {
 		if b, old := query.basis.Load(), e.query.basis.Load(); b != nil && (old == nil || old.serial < b.serial) {
 			e.query.basis.Store(b)
 		}

@@ -16,6 +16,7 @@ type catalog struct {
 	database
 	history *history
 	serial  uint32
+	sight   *sight // nil but in a copy that one analysis has to itself
 
 	storageSerial uint32 // of the last revision that changed a table's storage
 
@@ -272,6 +273,7 @@ func (r *revision) finish() {
 		r.stampImplied(r.old.unit(databaseUnit), u)
 		r.history.everything.Store(r.serial)
 	}
+	r.stampSchemas()
 	if (r.unloggedSequences > 0) != (r.old.unloggedSequences > 0) {
 		r.history.everything.Store(r.serial)
 	}

@@ -30,7 +30,7 @@ func (w *walker) declares(body *cutter) {
 	if slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "collate") }) {
 		w.Declares = append(w.Declares, anyCollation)
 	}
-	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.find(name).several() }) {
+	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.findAnywhere(name).several() }) {
 		w.Flags |= compiles.hidden()
 	}
 }

@@ -59,7 +59,8 @@ func (r *Redefinition) compare(id nodeID, was, is *unit) {
 
 // impliedBy encodes the operators, casts and event triggers of a database's unit.
 func impliedBy(u *unit) []byte {
-	return appendLine(nil, []any{u.Nodes, u.Database.Operators, u.Database.Casts})
+	sums := slices.DeleteFunc(append([]*node{}, u.Nodes...), func(n *node) bool { return n.ID.isPart() }) // an older agent gives no parts
+	return appendLine(nil, []any{sums, u.Database.Operators, u.Database.Casts})
 }
 
 // compareBindings lets a role, a schema or an enum label come or go. A statement that named one would fail in one of its runs.

@@ -217,6 +217,12 @@ type Query struct {
 	// Confirmed belongs to the caller: it has asked for what the text names and the catalog lacks.
 	Confirmed bool
 
+	// Crowded says that it may owe effects that matter to objects which a session cannot find. See Analyzer.Along.
+	Crowded  bool
+	intruded bool   // see catalog.intruded
+	denied   bool   // see RestsOnRights
+	along    string // the words by which it was narrowed
+
 	basis atomic.Pointer[basis] // nil if it holds for any catalog
 
 	timeInput atomic.Uint32 // see MayMakeTimeFromText

@@ -140,12 +140,12 @@ func (l *loader) useImplied(node nodeID, oid uint32) {
 
 // implyForTypes notes a function that can run, without being named, wherever
 // there is a value of one of these types.
-func (l *loader) implyForTypes(function uint32, types ...uint32) {
+func (l *loader) implyForTypes(function uint32, p part, types ...uint32) {
 	if !slices.ContainsFunc(types, func(oid uint32) bool { return oid >= firstUserOID }) {
-		l.useImplied(l.Always, function)
+		l.imply(l.Always, function, p)
 	}
 	for _, oid := range types {
-		l.useImplied(userNode(ofDatabase, oid, databaseImplied), function)
+		l.imply(userNode(ofDatabase, oid, databaseImplied), function, p)
 	}
 }
 
@@ -159,6 +159,7 @@ func (l *loader) function(r row) {
 	u.ReturnsSet = r.flag(22)
 	u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5) + r.text(19))
 	u.noteSignature(r.text(6), r.text(16), language != "sql" || r[7] != nil)
+	u.noteSchema(r.oid(24))
 	var body code
 	switch source := r.text(1); {
 	case aggregate:
@@ -294,25 +295,30 @@ func (l *loader) aggregate(r row) {
 var comparisons = setOf("= <> < > <= >=")
 
 func (l *loader) operator(r row) {
+	p := part{Node: partNode(r.oid(4)), Schema: r.text(5)}
 	if comparisons[r.text(0)] {
-		l.implyForTypes(r.oid(1), r.oid(2), r.oid(3))
-		return
+		l.implyForTypes(r.oid(1), p, r.oid(2), r.oid(3))
+	} else {
+		node := nodeOf(ofDatabase, r.oid(4), databaseOperator)
+		l.Operators = append(l.Operators, object{Name: r.text(0), Node: node})
+		l.imply(node, r.oid(1), p)
 	}
-	node := nodeOf(ofDatabase, r.oid(4), databaseOperator)
-	l.Operators = append(l.Operators, object{Name: r.text(0), Node: node})
-	l.useImplied(node, r.oid(1))
+	// The planner may run its commutator or its negator in its place.
+	l.link(p.Node, partNode(r.oid(6)))
+	l.link(p.Node, partNode(r.oid(7)))
 }
 
 func (l *loader) cast(r row) {
 	if throughText := r.flag(6); throughText {
 		l.units[databaseUnit].noteFromText(r.oid(2))
 	}
+	ofSource, ofTarget := castPart(r.oid(5), r.oid(1), r.text(7)), castPart(r.oid(5), r.oid(2), r.text(8))
 	if explicit := r.flag(3); !explicit {
 		// It runs only where there is a value of its source type.
 		if r.oid(1) >= firstUserOID {
-			l.implyForTypes(r.oid(0), r.oid(1))
+			l.implyForTypes(r.oid(0), ofTarget, r.oid(1))
 		} else {
-			l.implyForTypes(r.oid(0), r.oid(2))
+			l.implyForTypes(r.oid(0), ofSource, r.oid(2))
 		}
 		return
 	}
@@ -321,7 +327,7 @@ func (l *loader) cast(r row) {
 		node = nodeOf(ofDatabase, r.oid(5), databaseCast)
 		l.Casts = append(l.Casts, object{Name: r.text(4), Node: node})
 	}
-	l.useImplied(node, r.oid(0))
+	l.imply(node, r.oid(0), ofSource)
 }
 
 // finish gives the units their nodes, so that one catalog always gives the same bytes.
@@ -346,7 +352,8 @@ func (l *loader) finish() {
 	if u := l.units[databaseUnit]; u != nil {
 		l.Builtins, l.Volatile, l.Stable = joinDistinct(l.names), joinDistinct(l.volatile), joinDistinct(l.stable)
 		l.ModulePrefixes = strings.Fields(joinDistinct(l.ModulePrefixes))
-		u.Database = &l.database
+		slices.SortStableFunc(l.Parts, func(a, b part) int { return cmp.Compare(a.Into, b.Into) })
+		l.Parts, u.Database = slices.Compact(l.Parts), &l.database
 	}
 }
 

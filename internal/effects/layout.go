@@ -98,6 +98,12 @@ type Scope struct {
 	*Analyzer
 	Lexing Lexing
 	Path   string // search_path, or empty if that is not known
+	Sight  string // see Analyzer.Along
+}
+
+// Analyze leaves out what the session cannot find.
+func (s Scope) Analyze(text []byte, lexing Lexing) *Query {
+	return s.Along(s.Sight).Analyze(text, lexing)
 }
 
 // reaches reports whether a name with this qualifier, or with none, may lead to a schema.

@@ -64,7 +64,7 @@ var steps = []step{
 	{ofAny, `select current_setting('server_version_num')::int / 10000, getdatabaseencoding() = 'UTF8', has_schema_privilege('public', to_regnamespace('public'), 'usage')`,
 		func(l *loader, r row) {
 			l.Server, l.UTF8, l.OpenPublic, l.TellsTraits = int(r.oid(0)), r.flag(1), r.flag(2), true
-			l.TellsVetoes = true
+			l.TellsVetoes, l.TellsParts = true, true
 		}},
 	{ofAny, `select oid, proname from pg_proc where oid::bigint >= 16384
 		and proname = any('{` + strings.Join(slices.AppendSeq([]string{setsThreshold}, maps.Keys(argumentsMatter)), ",") + `}')`,
@@ -129,7 +129,7 @@ var steps = []step{
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
 			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, concat(pronamespace, ' ', p.xmin),
 		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype), proacl is null or proacl @> makeaclitem(0, proowner, 'execute', false),
-		proretset, proowner
+		proretset, proowner, pronamespace
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
@@ -137,6 +137,7 @@ var steps = []step{
 		(*loader).aggregate},
 
 	{bindingsUnit.kind(), bindingsQuery + ` order by 1, 2`, (*loader).binding},
+	{bindingsUnit.kind(), accessQuery, (*loader).access},
 	{bindingsUnit.kind(), `select ` + probe.UnheardSign + ` where (` + unwatchedQuery + `)`, func(l *loader, r row) { l.units[bindingsUnit].Sign = r.text(0) }},
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
@@ -144,16 +145,12 @@ var steps = []step{
 	{ofDatabase, probe.Hidden, func(l *loader, r row) { l.HidesLocks, l.HidesSettings = r.flag(0), r.flag(1) }},
 	{ofDatabase, unwatchedQuery, func(l *loader, r row) { l.Unwatched = r.flag(0) }},
 	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
-	{ofDatabase, `select oprname, oprcode::oid, oprleft, oprright, oid from pg_operator where oid >= 16384 and ` + lasting("oprnamespace") + ` order by oid`,
-		(*loader).operator},
-	{ofDatabase, `select castfunc, castsource, casttarget, castcontext = 'e' and casttarget <> 114, typname, c.oid,
-		castmethod = 'i' and castcontext <> 'e' from pg_cast c
-		join pg_type t on t.oid = casttarget where c.oid >= 16384 order by c.oid`,
-		(*loader).cast},
+	{ofDatabase, operatorsQuery, (*loader).operator},
+	{ofDatabase, castsQuery, (*loader).cast},
 	// Sorts can run the functions of an operator class too.
-	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype from pg_amproc a join pg_proc p on p.oid = amproc
+	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype, a.oid from pg_amproc a join pg_proc p on p.oid = amproc
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
-		func(l *loader, r row) { l.implyForTypes(r.oid(0), r.oid(1), r.oid(2)) }},
+		func(l *loader, r row) { l.implyForTypes(r.oid(0), part{Node: partNode(r.oid(3))}, r.oid(1), r.oid(2)) }},
 	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
 		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
 	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login'
@@ -164,6 +161,7 @@ var steps = []step{
 	{ofDatabase, `select distinct probin from pg_proc where oid >= 16384 and prolang = 13 and ` + lasting("pronamespace"),
 		func(l *loader, r row) { l.libraries = append(l.libraries, libraryName(r.text(0))) }},
 	{ofDatabase, librariesQuery, (*loader).library},
+	{ofDatabase, pathsQuery, (*loader).path},
 	{ofDatabase, emptySettingsQuery, (*loader).emptySettings},
 	{ofDatabase, `select current_setting('shared_preload_libraries'), ` + sessionLibraries, (*loader).preloaded},
 }

@@ -181,6 +181,8 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 		n.isCast = value == "1" || value == "2" // explicit or implicit
 	case "tsmhandler":
 		r.useFunction(r.node, parseOID(value))
+	case "opno":
+		r.link(r.node, partNode(parseOID(value)))
 	case "opfuncid":
 		r.useImplied(r.node, parseOID(value))
 		function := r.functionName(parseOID(value))

@@ -87,6 +87,7 @@ const (
 	databaseCast     action = 2 // to a built-in type
 	databaseAlways   action = 3
 	databaseDDL      action = 4
+	databasePart     action = 32 // see part
 )
 
 // facts is what something does by itself.
@@ -200,6 +201,9 @@ type database struct {
 	Casts     []object `json:",omitempty"` // explicit ones, by the names of built-in types
 	Always    nodeID   `json:",omitempty"` // casts and comparisons that any expression may use
 	DDL       nodeID   `json:",omitempty"` // event triggers
+	Parts     []part   `json:",omitempty"` // in the order of their sums
+
+	Paths map[string]string `json:",omitempty"` // see pathsQuery
 
 	RoleSchemas []string `json:",omitempty"` // those that $user can stand for, in order
 
@@ -214,6 +218,7 @@ type database struct {
 	HidesSettings  bool     `json:",omitempty"`
 	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs
 	TellsVetoes    bool     `json:",omitempty"` // and their Vetoes, and tells which functions return sets
+	TellsParts     bool     `json:",omitempty"` // and Parts, and the schemas of functions
 	OpenPublic     bool     `json:",omitempty"` // every role may use the schema public
 }
 

@@ -163,7 +163,9 @@ func (w *walker) within(size int, analyse func(inner *walker)) {
 
 // scan returns a scanner for SQL that was found within the current statement.
 func (w *walker) scan(text string) scanner {
-	return scanner{text: []byte(text), dialect: w.src.dialect}
+	s := scanner{text: []byte(text), dialect: w.src.dialect}
+	w.catalog.sight.read(s)
+	return s
 }
 
 // sql analyses the statements of text, and tells whether they all parsed.
@@ -216,6 +218,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 	if strings.HasPrefix(schema, "pg_temp") {
 		return nil, false
 	}
+	w.catalog.sight.qualify(schema)
 	unsure := strings.Contains(name, hole)
 	for _, r := range w.find(name).relations {
 		if r.Schema == "pg_catalog" && unsure {

@@ -19,8 +19,16 @@ var errLostToDefinition = errStateLost(replay.SchemaChanged, "whatever a definit
 type unjudged struct {
 	relied []relied
 	look   schemawatch.Refresh
-	lexing effects.Lexing
+	viewpoint
 }
+
+// viewpoint is how its session read texts.
+type viewpoint struct {
+	lexing effects.Lexing
+	sight  string
+}
+
+func (s *Session) viewpoint() viewpoint { return viewpoint{s.told.Lexing, s.sight()} }
 
 // judgedAfterLoss is for one that committed. Any definition that it ran has survived with it,
 // so a refresh stands for its check. If that is yet to come it returns false, and decide runs again.
@@ -36,7 +44,7 @@ func (s *Session) judgedAfterLoss() bool {
 		}
 		w.refreshAfterLoss = db.refreshes.Request(effects.Changes{}, names...)
 	}
-	current, late := r.catalogCurrent(db, w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.told.Lexing)
+	current, late := r.catalogCurrent(db, w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.viewpoint())
 	if current && late == nil || r.now >= w.due {
 		return true
 	}
@@ -47,7 +55,7 @@ func (s *Session) judgedAfterLoss() bool {
 		}
 	}
 	if current {
-		s.analyzeAfterLoss(late, s.told.Lexing, waiting, resume)
+		s.analyzeAfterLoss(late, s.viewpoint(), waiting, resume)
 	} else {
 		r.afterLoss = append(r.afterLoss, resume)
 	}
@@ -55,10 +63,10 @@ func (s *Session) judgedAfterLoss() bool {
 }
 
 // firstUnanalysed notes what each changed text does by now, and returns the first for which that takes time to find out.
-func (db *database) firstUnanalysed(all []relied, lexing effects.Lexing) *relied {
+func (db *database) firstUnanalysed(all []relied, as viewpoint) *relied {
 	for i, a := 0, db.analyzer; i < len(all); i++ {
 		if on := &all[i]; a.ChangedSince(on.query, on.version) && (on.now == nil || a.ChangedSince(on.now, on.nowAt)) {
-			if on.now, on.nowAt = a.Quick(on.text, lexing), a.Version(); on.now == nil {
+			if on.now, on.nowAt = a.Along(as.sight).Quick(on.text, as.lexing), a.Version(); on.now == nil {
 				return on
 			}
 		}
@@ -66,9 +74,9 @@ func (db *database) firstUnanalysed(all []relied, lexing effects.Lexing) *relied
 	return nil
 }
 
-func (s *Session) analyzeAfterLoss(on *relied, lexing effects.Lexing, waiting waiter, resume func()) {
+func (s *Session) analyzeAfterLoss(on *relied, as viewpoint, waiting waiter, resume func()) {
 	r, a := s.r, s.class.db.analyzer
-	r.world.Analyze(a, bytes.Clone(on.text), lexing, func(q *effects.Query) {
+	r.world.Analyze(a.Along(as.sight), bytes.Clone(on.text), as.lexing, func(q *effects.Query) {
 		switch r.now = r.world.Now(); {
 		case !waiting.valid():
 		case q == nil:
@@ -86,10 +94,10 @@ func (s *Session) leftUnjudged() bool {
 	if w.check == 0 || w.commit.Phase() == replay.Void {
 		return false
 	}
-	if db.refreshes.Ended(w.refreshAfterLoss) && db.firstUnanalysed(w.relied, s.told.Lexing) == nil {
+	if db.refreshes.Ended(w.refreshAfterLoss) && db.firstUnanalysed(w.relied, s.viewpoint()) == nil {
 		return leftState(w.relied, s.noteSequences)
 	}
-	s.unjudged = &unjudged{slices.Clone(w.relied), w.refreshAfterLoss, s.told.Lexing}
+	s.unjudged = &unjudged{slices.Clone(w.relied), w.refreshAfterLoss, s.viewpoint()}
 	for i, on := range w.relied {
 		s.unjudged.relied[i].text = bytes.Clone(on.text)
 	}
@@ -119,9 +127,9 @@ func (s *Session) judgedLate() bool {
 		s.waitAtGate()
 		return false
 	}
-	if late := db.firstUnanalysed(u.relied, u.lexing); late != nil {
+	if late := db.firstUnanalysed(u.relied, u.viewpoint); late != nil {
 		waiting := s.park(forParser)
-		s.analyzeAfterLoss(late, u.lexing, waiting, waiting.wake)
+		s.analyzeAfterLoss(late, u.viewpoint, waiting, waiting.wake)
 		return false
 	}
 	s.unjudged = nil

@@ -127,7 +127,7 @@ var describeUnnamed = wire.AppendText(nil, wire.Describe, "P")
 // singleRead returns the request at the cursor, if it has all come and is one.
 func (s *Session) singleRead() (read singleRead, is bool) {
 	const largest = 16 << 10
-	all, a := s.w.unread(), s.class.db.analyzer
+	all := s.w.unread()
 	rest := all[:min(len(all), largest)]
 	take := func(kind byte) []byte {
 		msg := wire.First(rest)
@@ -139,7 +139,7 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 	}
 	if msg := take(wire.Query); msg != nil {
 		body := wire.Body(msg)
-		read.query = a.Quick(body.String(), s.told.Lexing)
+		read.query = s.quick(body.String())
 		return read, s.w.portals.unnamed.st == nil // which a Query would have to drop
 	}
 	parse := take(wire.Parse)
@@ -151,9 +151,9 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 	if read.name = bind.String(); parse != nil {
 		body := wire.Body(parse)
 		if len(body.String())+len(read.name) == 0 {
-			read.query = a.Quick(body.String(), s.told.Lexing)
+			read.query = s.quick(body.String())
 		}
-	} else if st := s.statements.Get(read.name); len(read.name) > 0 && st != nil && !st.SQL && st.Shape != 0 && st.Analyzer == a {
+	} else if st := s.statements.Get(read.name); len(read.name) > 0 && st != nil && !st.SQL && st.Shape != 0 && s.stillHolds(st) {
 		read.st, read.query = st, st.Query
 	}
 	describe := take(wire.Describe)

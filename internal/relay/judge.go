@@ -61,17 +61,17 @@ type relied struct {
 func (s *Session) analyze(text []byte) *effects.Query {
 	w, a, lexing := s.w, s.class.db.analyzer, s.told.Lexing
 	w.text = text
-	if q := a.Quick(text, lexing); q != nil {
+	if q := s.quick(text); q != nil {
 		return q
 	}
-	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) {
+	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) && !s.steeredFrom(done.query) {
 		return done.query
 	}
 	waiting := s.park(forParser)
 	if !s.staysPut(text) {
 		text = bytes.Clone(text)
 	}
-	s.r.world.Analyze(a, text, lexing, func(q *effects.Query) {
+	s.r.world.Analyze(s.analyzer(), text, lexing, func(q *effects.Query) {
 		switch {
 		case !waiting.valid():
 		case q == nil:
@@ -94,7 +94,7 @@ type analysis struct {
 // effectsOf is analyze for a prepared statement.
 func (s *Session) effectsOf(st *session.Statement) *effects.Query {
 	text := st.Written()
-	if a := s.class.db.analyzer; st.Analyzer != a {
+	if a := s.class.db.analyzer; !s.stillHolds(st) {
 		q := s.analyze(text)
 		if q == nil {
 			return nil
@@ -210,7 +210,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
 	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
 	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
-		db.analyzer.Unwatched() && (declares(q) || db.analyzer.UsesType(q)) {
+		db.analyzer.Unwatched() && (declares(q) || db.analyzer.UsesType(q)) || q.RestsOnRights() {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {
@@ -274,7 +274,9 @@ func (s *Session) judgedAgain() bool {
 	}
 	for i, version := 0, db.analyzer.Version(); i < len(w.relied); i++ {
 		on := w.relied[i]
-		if on.version == version || !db.analyzer.ChangedSince(on.query, on.version) {
+		// A cursor's code, or a deferred trigger, goes by the path of a later moment.
+		steered := s.steeredFrom(on.query) && runsCode(on.query)
+		if !steered && (on.version == version || !db.analyzer.ChangedSince(on.query, on.version)) {
 			w.relied[i].version, w.relied[i].fresh = version, on.fresh && early
 			continue
 		}
@@ -431,6 +433,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 	}
 	w.sight.To = max(w.sight.To, 1) // it is too late to find out what they saw
 	s.note(stmts)
+	s.noteSteering(stmts, nil, false)
 	s.noteRan(stmts, nil)
 	s.noteLateLocks(stmts)
 	if b := s.backend; s.needsSequences(stmts) && b.seqUsed {

@@ -76,6 +76,7 @@ func (s *Session) unseen(st *effects.Statement) bool {
 // noteRun adds what statements that are being executed do to the session. A portal
 // can be executed long after its Bind, or never, and the order of these changes matters.
 func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
+	s.noteSteering(stmts, bind, true)
 	s.noteFirstSets(stmts, bind)
 	s.noteRan(stmts, bind)
 }

@@ -67,7 +67,7 @@ func (s *Session) announceInherited(d *schemaDebts, done func()) {
 // paySchemaDebts is for a transaction that has committed. done is not called if the session has stopped waiting.
 func (s *Session) paySchemaDebts(h *heir, done func()) {
 	r, d, db := s.r, &h.debts, s.class.db
-	u := unjudged{lexing: s.told.Lexing}
+	u := unjudged{viewpoint: viewpoint{lexing: s.told.Lexing}} // where it had steered its search path is not known
 	if d.met {
 		u.look = db.refreshes.Request(effects.Changes{}, d.names...)
 		for _, text := range d.texts {
@@ -83,7 +83,7 @@ func (s *Session) paySchemaDebts(h *heir, done func()) {
 			r.afterLoss = append(r.afterLoss, step)
 		case analysed < len(u.relied):
 			analysed++
-			s.analyzeAfterLoss(&u.relied[analysed-1], u.lexing, h.waiting, step)
+			s.analyzeAfterLoss(&u.relied[analysed-1], u.viewpoint, h.waiting, step)
 		default:
 			if d.met && s.doom == h.doomIfCommitted && !leftState(u.relied, s.loseSequencesOf) {
 				s.doom = nil

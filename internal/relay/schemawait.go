@@ -89,7 +89,7 @@ func (s *Session) mayPassPart() bool {
 		if !on.fresh || !db.analyzer.ChangedSince(on.query, on.version) {
 			continue
 		}
-		switch q := db.analyzer.Quick(on.text, s.told.Lexing); {
+		switch q := s.quick(on.text); {
 		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.read:
 			continue
 		case s.movable() && (q == nil || !anyOf(q.Statements, effects.Outside|effects.SetsSequence)):

@@ -110,7 +110,11 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 
 func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
-	plan := w.values.Plan(st, types, effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()})
+	scope := effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()}
+	if st.Query != nil && st.Query.Narrowed() {
+		scope.Sight = s.sight()
+	}
+	plan := w.values.Plan(st, types, scope)
 	if plan.Made() && plan.Rewritten() != nil && st.Effects.ShowsText {
 		s.fail(errNotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
 		return nil, false

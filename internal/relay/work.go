@@ -131,6 +131,7 @@ type attempt struct {
 	quarantine
 	reads blockReads
 	judgement
+	steering
 	schema schemaChange
 	made   made
 	tenure

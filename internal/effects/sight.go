@@ -1,0 +1,373 @@
+package effects
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A name stands for its objects in every schema, and any expression for every comparison. By that alone, one role could have the
+// statements of all the others pin their sessions. So a text that seems to do harm is analysed again, without what its session cannot find.
+
+// sight is the schemas in which one analysis finds objects. It widens as that meets reasons.
+type sight struct {
+	words      map[string]bool // of all the search paths and roles that may apply, in lower case
+	qualifiers map[string]bool // the schemas ahead of a name; a hole stands for all
+	met        map[nodeID]bool // the databaseImplied nodes of the types that it has values of
+	blind      bool            // any schema may be on the path
+
+	roles map[uint32]bool     // see mayBecome
+	users map[string][]uint32 // of each schema
+
+	// These are of the present pass.
+	hidden map[string]bool
+	unused []part
+	denied bool // see RestsOnRights
+	code   map[*node]*analysedCode
+}
+
+// OwnTemporary is a word among those that Along takes, for a session that may have temporary objects.
+const OwnTemporary = "pg_temp_"
+
+// Along returns an analyzer for a session whose search path leads only to schemas that are spelt among these words, which
+// include the names of its roles. With none, it may lead anywhere. The result differs from a only for a Query that is Crowded.
+func (a *Analyzer) Along(words string) *Analyzer {
+	return &Analyzer{a.catalog, a.memory, words}
+}
+
+// IsFor reports whether q is as good as any answer of Along(words).
+func (q *Query) IsFor(words string) bool { return q.along == words }
+
+// Narrowed reports whether q holds only for the words that it IsFor.
+func (q *Query) Narrowed() bool { return q.along != "" }
+
+// sortedAs reports whether two answers for a text agree on what this file notes in them.
+func (q *Query) sortedAs(other *Query) bool {
+	return q.Crowded == other.Crowded && q.intruded == other.intruded && q.denied == other.denied
+}
+
+// harm returns those effects of a statement that its session should not owe to another's objects.
+func (st *Statement) harm() (flags Flags) {
+	if flags = st.Flags & (Opaque | Outside | Unlogged); st.RunsCode {
+		flags |= st.Flags & (Exposes | Schema | SetsSequence | SessionLock)
+	}
+	if st.Splices {
+		flags |= Outside
+	}
+	return flags
+}
+
+// intruded reports whether code may run that q's text does not call for: a comparison of built-in types, or a namesake of a built-in function or type.
+func (c *catalog) intruded(q *Query) bool {
+	return slices.ContainsFunc(c.partsOf(c.Always), func(p part) bool { return p.Schema != "" }) ||
+		slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.RunsCode }) && slices.ContainsFunc(q.basis.Load().names, func(name string) bool {
+			_, builtin := c.builtins[name]
+			return builtin && len(c.named(name).functions)+len(c.named(name).types) > 0
+		})
+}
+
+// noteCrowding ends the analysis of a text for any session.
+func (c *catalog) noteCrowding(q *Query) {
+	if c.TellsParts && q.UsesCatalog() {
+		q.intruded = c.intruded(q)
+		q.Crowded = q.intruded || slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.harm() != 0 })
+	}
+}
+
+// narrow returns what a text does along the analyzer's words, or nil if it is hurried and that takes time.
+func (a *Analyzer) narrow(broad *Query, text []byte, d dialect, hurried bool) *Query {
+	if a.along == "" || broad == nil || !broad.Crowded {
+		return broad
+	}
+	key, cacheable := []byte(nil), len(text) <= maxLookupText
+	var q *Query
+	if cacheable {
+		key, cacheable = appendKey(append(binary.AppendUvarint([]byte{markAlong}, uint64(len(a.along))), a.along...), &scanner{text: text, dialect: d})
+		q = a.cache.find(key, text, d)
+	}
+	if q == nil || !a.catalog.knows(q) {
+		var ordinals []int
+		if q, ordinals = a.inSight(broad, scanner{text: text, dialect: d}, hurried); q == nil {
+			return nil
+		}
+		if cacheable {
+			q = a.cache.store(key, text, d, ordinals, q)
+		}
+	}
+	sameHarm := func(a, b Statement) bool { return a.harm() == b.harm() }
+	if len(q.Statements) != len(broad.Statements) || !broad.intruded && slices.EqualFunc(q.Statements, broad.Statements, sameHarm) {
+		return broad
+	}
+	return q
+}
+
+// inSight makes passes until one has left out nothing that it came to see. The Query has no statements if nothing can be left out.
+func (a *Analyzer) inSight(broad *Query, s scanner, hurried bool) (_ *Query, ordinals []int) {
+	const mostPasses = 8
+	if hurried && len(s.text) > maxQuickParse {
+		return nil, nil
+	}
+	c, v := *a.catalog, &sight{words: map[string]bool{}, qualifiers: map[string]bool{}, met: map[nodeID]bool{}, roles: map[uint32]bool{}}
+	c.sight = v
+	login, _, _ := strings.Cut(a.along, " ")
+	if role, is := strings.CutPrefix(login, loginMark); is {
+		c.mayBecome(parseOID(role))
+	} else {
+		c.mayBecome(0)
+	}
+	v.spell(a.along)
+	v.read(s)
+	var reads []int
+	for pass := 1; ; pass++ {
+		v.hidden, v.unused, v.denied, v.code = map[string]bool{}, nil, false, map[*node]*analysedCode{}
+		shared, q := newAnalysis(&c), &Query{Shape: broad.Shape, ShapeID: broad.ShapeID, along: a.along}
+		if shared.hurried = hurried; hurried {
+			q.Statements = a.parseQuickly(shared, s, &reads)
+		} else {
+			q.Statements = shared.statements(s, &reads)
+		}
+		if shared.gaveUp {
+			return nil, nil
+		}
+		v.follow(q.Statements, s, &reads)
+		switch {
+		case pass == mostPasses, len(v.hidden)+len(v.unused) == 0:
+			q.Statements = nil
+		case c.hidTooMuch():
+			continue
+		}
+		shared.names, q.denied = append(shared.names, rights), v.denied
+		q.basis.Store(shared.basis())
+		return q, ordinalsOf(reads, s)
+	}
+}
+
+func (c *catalog) hidTooMuch() bool {
+	for schema := range c.sight.hidden {
+		if c.mayName(schema) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.sight.unused, c.mayRun)
+}
+
+func isWordless(r rune) bool {
+	return r != '_' && (r < '0' || r > '9') && (r|0x20 < 'a' || r|0x20 > 'z')
+}
+
+func (v *sight) spell(text string) {
+	v.blind = v.blind || strings.Contains(text, hole)
+	for word := range strings.FieldsFuncSeq(text, isWordless) {
+		v.words[LowerASCII(word)] = true
+	}
+}
+
+// Spelling returns the names and constants of a text as words for Along.
+func Spelling(text []byte, lexing Lexing) string {
+	return spelling(scanner{text: text, dialect: lexing.dialect()}, new([]int))
+}
+
+func spelling(s scanner, reads *[]int) string {
+	var words []string
+	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad; t = s.code() {
+		if t.isName() {
+			words = append(words, s.name(t))
+		} else if t.kind == tokenString {
+			words, *reads = append(words, s.value(t)), append(*reads, t.start)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// spells takes a name that may be spelt in other ways, or be cut short, for one that is.
+func (v *sight) spells(schema string) bool {
+	if strings.HasPrefix(schema, OwnTemporary) {
+		return v.words[OwnTemporary]
+	}
+	return v.blind || schema == "pg_catalog" || !IsASCII(schema) || len(schema) >= maxNameLength || !slices.ContainsFunc(strings.FieldsFunc(schema, isWordless), func(word string) bool {
+		return !v.words[LowerASCII(word)] && strings.Trim(word, "0123456789") != "" // the cache keeps no number
+	})
+}
+
+func (c *catalog) mayName(schema string) bool {
+	v := c.sight
+	return v.qualifiers[schema] || (v.qualifiers[hole] || v.spells(schema)) && c.mayUse(schema)
+}
+
+func (c *catalog) mayRun(p part) bool {
+	return c.sight.met[p.Type] || c.sight.spells(p.Schema) && c.mayUse(p.Schema)
+}
+
+// qualify notes a name that stands ahead of another.
+func (v *sight) qualify(schema string) {
+	if v != nil && strings.Contains(schema, hole) {
+		v.qualifiers[hole] = true
+	} else if v != nil {
+		v.qualifiers[schema] = true
+	}
+}
+
+// read takes a text that is about to be analysed.
+func (v *sight) read(s scanner) {
+	if v == nil {
+		return
+	}
+	var before, dot token
+	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad; before, dot, t = dot, t, s.code() {
+		if !before.isName() || !s.is(dot, ".") {
+			continue
+		}
+		if v.qualify(s.name(before)); t.kind == tokenOperator {
+			v.spell(s.name(before))
+		}
+	}
+}
+
+// Steers reports whether a setting of this name decides which schemas are searched.
+func Steers(name string) bool { return slices.Contains(steering, name) }
+
+var steering = []string{"search_path", "role", "session_authorization"}
+
+func maySteer(prefix string) bool {
+	return slices.ContainsFunc(steering, func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// Steering says whether a statement may change such a setting, and if so whether only to its default or to what its text or parameters spell.
+func (st *Statement) Steering() (steers, spelt bool) {
+	if slices.ContainsFunc(st.Makes, maySteer) || st.Flags&Opaque != 0 {
+		return true, false
+	}
+	steers, spelt = st.Flags&ResetsAll != 0, true
+	for _, set := range st.Sets {
+		if Steers(set.Name) || set.Param != 0 && maySteer(set.Prefix) {
+			steers, spelt = true, spelt && st.SetsSure && !set.MayBeNull
+		}
+	}
+	return steers, spelt
+}
+
+// follow takes in where the statements of a text may steer their own code, or each other.
+func (v *sight) follow(statements []Statement, s scanner, reads *[]int) {
+	spelt := false
+	for i := range statements {
+		st, last := &statements[i], i == len(statements)-1
+		steers, plainly := st.Steering()
+		bound := slices.ContainsFunc(st.Sets, func(set Setting) bool { return set.ValueParam != 0 && (set.Param != 0 || Steers(set.Name)) })
+		switch {
+		case !last && (st.Kind == Execute || st.Splices), steers && (!last || st.RunsCode) && (!plainly || bound):
+			v.blind = true
+		case steers && st.RunsCode, !last && (steers || st.Validates): // a function that it makes may have a SET clause
+			spelt = true
+		}
+	}
+	if spelt {
+		v.spell(spelling(s, reads))
+	}
+}
+
+// enter takes a node that a statement sets off. A foreign key's action and a refresh run as the table's owner, whom $user then stands for.
+func (c *catalog) enter(n *node) {
+	v, u := c.sight, c.unit(n.ID)
+	if v == nil || u == nil {
+		return
+	}
+	if slot := n.ID.slot(); n.ID.kind() == ofRelation && (slot == actUpdate || slot == actDelete || slot == actRefresh) {
+		c.mayBecome(0)
+		if _, ofRole := slices.BinarySearch(c.RoleSchemas, u.Schema); ofRole {
+			v.spell(u.Schema)
+		}
+	}
+	if n.ID.kind() != ofFunction || u.node(u.ID) == nil {
+		return
+	}
+	for _, s := range u.node(u.ID).Switches {
+		if s.Name == "search_path" {
+			v.spell(s.Value)
+		}
+		if s.Name == "role" {
+			c.mayBecome(u.typing().Owner)
+		}
+		owner, known := c.binding(u.typing().Owner)
+		for i := 0; s.Name == "role" && i < len(c.RoleSchemas); i++ {
+			if !known || owner.Name == uint32(xxh3.HashString(c.RoleSchemas[i])) {
+				v.spell(c.RoleSchemas[i])
+			}
+		}
+	}
+}
+
+func (u *unit) noteSchema(oid uint32) {
+	t := u.typing()
+	t.Schema = oid
+	u.Typing = &t
+}
+
+func (c *catalog) binding(oid uint32) (_ binding, known bool) {
+	if u := c.unit(bindingsUnit); u != nil {
+		if i, found := slices.BinarySearchFunc(u.Bindings, oid, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) }); found {
+			return u.Bindings[i], true
+		}
+	}
+	return binding{}, false
+}
+
+// seen returns those of a name's objects that are in sight.
+func (c *catalog) seen(n *named) *named {
+	v := c.sight
+	if v == nil {
+		return n
+	}
+	hides := func(schema string) bool {
+		if c.mayName(schema) {
+			return false
+		}
+		v.hidden[schema] = true
+		return true
+	}
+	return &named{
+		relations: slices.DeleteFunc(slices.Clone(n.relations), func(r *relation) bool { return hides(r.Schema) }),
+		types:     slices.DeleteFunc(slices.Clone(n.types), func(t object) bool { return hides(c.schemaOf(t.Node)) }),
+		functions: slices.DeleteFunc(slices.Clone(n.functions), func(f object) bool {
+			home, _ := c.binding(c.unit(f.Node).typing().Schema)
+			return hides(home.Schema)
+		}),
+	}
+}
+
+// analysed returns where the analysis of a node's code is kept.
+func (c *catalog) analysed(n *node) *analysedCode {
+	if c.sight == nil {
+		return &n.analysed
+	}
+	if c.sight.code[n] == nil {
+		c.sight.code[n] = &analysedCode{}
+	}
+	return c.sight.code[n]
+}
+
+// stampSchemas outdates the narrowed analyses if the names of schemas, or the rights to them, may differ.
+func (r *revision) stampSchemas() {
+	if r.old.unit(bindingsUnit) != r.unit(bindingsUnit) {
+		r.history.stamp(rights).Store(r.serial)
+	}
+}
+
+// pathsQuery lists the search paths of the configuration files, by the hash that an agent gives of the server's.
+const pathsQuery = `select distinct hashtextextended(setting, 0), setting from pg_file_settings where lower(name) = 'search_path' order by 1`
+
+func (l *loader) path(r row) {
+	if l.Paths == nil {
+		l.Paths = map[string]string{}
+	}
+	l.Paths[r.text(0)] = r.text(1)
+}
+
+// ServerPath returns the value of search_path that has this hash, if the configuration files have it.
+func (a *Analyzer) ServerPath(hash int64) (path string, known bool) {
+	path, known = a.catalog.Paths[strconv.FormatInt(hash, 10)]
+	return path, known
+}

@@ -1,0 +1,29 @@
+# One role's operator pinned every session of its database
+
+Status: partly fixed
+Cases: `open_schema_pins_a_computed_path`; fixed: `private_function_pins_everyone`
+
+**Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
+and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
+
+**Cause.** A name stood for its objects in every schema, and any expression for every comparison of built-in types.
+
+**Fix.** A text whose analysis pins, bars a replay or has such an intruder in it is analysed again, without the schemas that its session cannot find. Those that it can are:
+
+| From | The schemas |
+|---|---|
+| The session | Those that its search path, its login's and its roles spell, and that a role which it may become may use |
+| Its transaction | Those that a `SET` or `set_config` of the path or the role spells in its text or its parameters. After any other change, all that it may use. Code that was left for later is judged again |
+| The text and its code | Each that stands ahead of a dot, or in a `SET` clause. A definer adds its owner's rights and its owner's schema |
+| No search path | A stored tree goes by OIDs, an operator class by its type, and a cast by the values at hand. A negator or commutator goes with its operator |
+
+**Wrong guesses.** Rights alone seemed of no use, since an owner can grant them to all, and the path alone too, since code can change it. Each covers most of what the other leaves.
+
+**Cost.** None for other texts. Such a one has a second analysis for each search path, which reads its code anew, and a second look into the cache at each run. One that is spared only by rights waits a few milliseconds for the agent each time, since nothing announces a `GRANT`.
+The agent sends each function's schema, and who may use each schema.
+
+**Left.** A session is still pinned if it may use the schema and its code computes the path, the role or a schema's name. The value exists only as the code runs, and `SET LOCAL` can take it back before anything could read it.
+A name that is computed still stands for its tables in all schemas, and a namesake of `now` or `nextval` can still cost a replay its generated values. Only a superuser can make an operator class, or a cast between built-in types, and those count for everybody.
+A foreign key's action runs as its table's owner, whose schema counts only if the table is in it.
+
+**Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.
