@@ -12,7 +12,14 @@ import (
 const unloggedDataQuery = `select oid, format('%s.%I', relnamespace::regnamespace, relname), relkind = 'S' from pg_class c
 where case when relpersistence <> 'u' then false when relkind = 'r' then pg_relation_size(oid) > 0
   when relkind = 'S' then not exists (select from pg_depend join pg_class t on t.oid = refobjid
-    where classid = 'pg_class'::regclass and objid = c.oid and refclassid = classid and t.relpersistence = 'u') end`
+    where classid = 'pg_class'::regclass and objid = c.oid and refclassid = classid and t.relpersistence = 'u')
+    or exists (select from pg_depend left join pg_attrdef d on classid = 'pg_attrdef'::regclass and d.oid = objid left join pg_class t on t.oid = adrelid
+    where refclassid = 'pg_class'::regclass and refobjid = c.oid and t.relpersistence is distinct from 'u') end`
+
+// preparedDataQuery names an unlogged table that a prepared transaction has written to, or a relation that one may have made unlogged.
+const preparedDataQuery = `select coalesce(min(relation::regclass::text), '') from pg_locks left join pg_class c on c.oid = relation
+where pid is null and locktype = 'relation' and database = (select oid from pg_database where datname = current_database())
+  and (mode = 'AccessExclusiveLock' or mode = 'RowExclusiveLock' and relpersistence = 'u' and relkind = 'r')`
 
 // Only a SELECT shows where setval(..., false) has put a sequence. But its owner could put something else under that name, whose functions
 // would run as a superuser. A view holds on to a relation, and runs nothing until it is read.
@@ -74,6 +81,13 @@ func (s *Services) UnloggedData(ctx context.Context, oid uint32) (found string, 
 		return "", err
 	}
 	err = s.visit(ctx, database, func(conn *pgx.Conn) error {
+		// It comes first, so that one which commits meanwhile is seen either way.
+		if err := conn.QueryRow(ctx, preparedDataQuery).Scan(&found); err != nil {
+			return err
+		} else if found != "" {
+			found += ", which a prepared transaction has changed, in the database " + database
+			return nil
+		}
 		rows, _ := conn.Query(ctx, unloggedDataQuery) // the rows carry the error
 		relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unloggedRelation])
 		for _, r := range relations {
