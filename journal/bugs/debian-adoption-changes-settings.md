@@ -9,7 +9,7 @@ Cases: `adopted_backup_loses_its_settings`
 
 **Cause.** The agent wrote an empty `postgresql.conf`, though `postmaster.opts` named the real one.
 
-**Fix.** `postgres/outerconf.go`. A single-user server reads that file and its includes, and the settings that bear on answers go into the data directory's file, which standbys and backups copy. If the file is gone and there is no other, the adoption is refused. So is that of a base backup, which names no file, until it has a `postgresql.conf` or `agent.settings` has a time zone. The settings of a command line are still the operator's to copy.
+**Fix.** `postgres/outerconf.go`. A single-user server reads that file and its includes, and the settings that bear on answers go into the data directory's file, which standbys and backups copy. If the file is gone and there is no other, the adoption is refused. So is that of a base backup, which names no file, until it has a `postgresql.conf` or `agent.settings` has a time zone.
 
 **Cost.** One more run of a single-user server in such an adoption.
 

@@ -74,7 +74,13 @@ func (s *Server) adopt(ctx context.Context) error {
 	if err := s.takeOverOuterConf(ctx); err != nil {
 		return err
 	}
+	if err := s.checkCommandLine(ctx); err != nil {
+		return err
+	}
 	if err := s.takeOverUpgraded(ctx, control); err != nil {
+		return err
+	}
+	if err := s.keepStockDefaults(); err != nil {
 		return err
 	}
 	if s.isBackup() {

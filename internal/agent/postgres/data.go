@@ -59,8 +59,7 @@ func (s *Server) Init(ctx context.Context) error {
 		"-E", "UTF8", "--locale=C.UTF-8", "--data-checksums", "--wal-segsize=1")); err != nil {
 		return err
 	}
-	const note = "# The agent writes the server's settings. Add your own under [agent.settings] in its file.\n"
-	if err := s.tools.write(s.dataPath("postgresql.conf"), []byte(note)); err != nil {
+	if err := s.tools.write(s.dataPath("postgresql.conf"), []byte(ownConfNote)); err != nil {
 		return err
 	}
 	statements := []string{"CREATE DATABASE " + engine.Database + " STRATEGY file_copy"}

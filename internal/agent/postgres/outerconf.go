@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,6 +18,8 @@ import (
 // chose for the host, such as the time zone. An adoption copies those that bear on answers into the data directory's postgresql.conf.
 
 const (
+	// ownConfNote is the postgresql.conf of a database that an agent has created.
+	ownConfNote      = "# The agent writes the server's settings. Add your own under [agent.settings] in its file.\n"
 	outerConfHeading = "\n# The agent took these from the settings file that the database had before its adoption.\n"
 
 	// The bytes of a file need not be text in the database's encoding.
@@ -56,7 +59,7 @@ func (s *Server) takeOverOuterConf(ctx context.Context) error {
 		return nil
 	}
 	if !filepath.IsAbs(outer) || !exists(outer) {
-		return fmt.Errorf("%s last ran with the settings in %s, which cannot be found; put those that its applications know, such as timezone, in %s",
+		return fmt.Errorf("%s last ran with the settings in %s, which cannot be found; put those that its applications know, such as timezone and default_text_search_config, in %s",
 			s.opts.DataDir, outer, s.dataPath(usersConf))
 	}
 	path := s.serverPath("outer.conf")
@@ -88,4 +91,20 @@ func (s *Server) checkBackupsConf() error {
 	}
 	return fmt.Errorf("the backup in %s has no %s, as in Debian's layout, so its time zone and the like would change; "+
 		"put the settings that its applications know in agent.settings, timezone among them, or in %s", s.opts.DataDir, usersConf, s.dataPath(usersConf))
+}
+
+// keepStockDefaults has an outside database keep PostgreSQL's own defaults, where the agent's differ and bear on answers.
+// They go first in its file, so that whatever sets them outranks them.
+func (s *Server) keepStockDefaults() error {
+	text, _ := os.ReadFile(s.dataPath(usersConf)) // without it, nothing is known
+	upgraded := s.archive.asked.note != "" || s.skipMark(recoverySignal) != nil
+	if len(text) == 0 || upgraded || exists(s.dataPath(formatFile)) || bytes.Contains(text, []byte(ownConfNote)) {
+		return nil
+	}
+	stock, set := map[string]string{"timezone": "GMT", "default_text_search_config": "pg_catalog.simple"}, parseOverrides(text)
+	if maps.DeleteFunc(stock, func(name, _ string) bool { return set[name] != "" }); len(stock) == 0 {
+		return nil
+	}
+	const heading = "# The agent has added these defaults of PostgreSQL's, since its own differ.\n"
+	return s.tools.write(s.dataPath(usersConf), append([]byte(heading+formatSettings(stock)+"\n"), text...))
 }

@@ -50,6 +50,9 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.checkBackupsConf(); err != nil {
 		return err
 	}
+	if err := s.keepStockDefaults(); err != nil {
+		return err
+	}
 	// An earlier attempt may have begun to replay. A skip replays nothing, and the check would drop its history files.
 	if exists(s.dataPath(restoringFile)) && !exists(s.dataPath("backup_label")) && s.skipMark(recoverySignal) == nil {
 		if err := s.checkRestart(ctx); errors.Is(err, errRecopy) {

@@ -57,6 +57,7 @@ type Server struct {
 	unwritten   atomic.Int64
 
 	archive       archiveKeeper
+	answerNames   []string // see checkCommandLine
 	sharing       settingsKeeper
 	subscriptions subscriptionKeeper
 	failover      failoverKeeper
