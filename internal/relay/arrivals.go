@@ -14,6 +14,8 @@ type arrivals struct {
 
 	request time.Duration // the value of began
 	behind  time.Duration // the outage that it had behind it then
+	since   time.Duration // and has waited for since
+	until   time.Duration // when a request last had no primary
 }
 
 // batch is input that came at about one time.
@@ -64,11 +66,15 @@ func (s *Session) beginRequest() {
 	r, w := s.r, s.w
 	w.began, w.due = r.now, 0 // a recovery that no request waited for may have left its deadline
 	a := &w.arrivals
-	if a.request, a.behind = w.began, 0; r.serving() {
+	came, outage := a.of(len(w.unread())), a.behind+a.since
+	if r.now-a.until >= 3*r.longWait() { // a shorter break does not end an outage
+		outage = 0
+	}
+	if a.request, a.behind, a.since = w.began, max(0, min(outage, s.readyAt-came)), 0; r.serving() {
 		return
 	}
-	if since := max(a.of(len(w.unread())), r.frontier.KeptUp()); since < s.readyAt {
-		a.behind = s.readyAt - since
+	a.until = r.now
+	if a.behind = max(a.behind, s.readyAt-max(came, r.frontier.KeptUp())); a.behind > 0 {
 		w.due = r.now + max(0, r.holdLimit()-a.behind)
 	}
 }

@@ -101,3 +101,26 @@ func TestInputThatIsNotReadYetWaitsForAPrimaryToo(t *testing.T) {
 		link.held = request
 	}
 }
+
+func TestAPipelinedRequestKeepsItsWaitOverAShortBreak(t *testing.T) {
+	for _, c := range []struct{ calm, want time.Duration }{{0, 3500 * time.Millisecond}, {4 * time.Second, 9500 * time.Millisecond}} {
+		w := newSimulation(t, 1, 1)
+		client := w.newClient()
+		w.crash()
+		w.play(time.Second)
+		client.s.Receive(append(simpleQuery(insertRow), simpleQuery(insertRow)[:3]...)) // the second's turn comes once it is whole
+		w.play(6 * time.Second)
+		w.promote()
+		w.play(100*time.Millisecond + c.calm)
+		w.want("the first", client.answer(), "")
+		client.s.Receive(simpleQuery(insertRow)[3:])
+		w.crash()
+		crashed, code := w.now, noAnswer
+		for code == noAnswer && w.now-crashed < w.relay.cfg.Hold {
+			code = client.answer()
+		}
+		if waited := w.now - crashed; code == "" || (waited-c.want).Abs() > 500*time.Millisecond {
+			t.Errorf("after a break of %v the second got %q after %v, want an error after %v", c.calm, code, waited, c.want)
+		}
+	}
+}

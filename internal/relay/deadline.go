@@ -88,6 +88,7 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 	if !s.r.serving() { // an outage counts from its start, wherever the request was then
 		start := s.outageStart()
 		elapsed = max(now-max(start, w.waits.upTo), now-start-w.waits.total)
+		w.arrivals.since, w.arrivals.until = w.arrivals.since+elapsed, now
 	}
 	w.waits.total, w.waits.upTo = min(w.waits.total+elapsed, now-w.began), now
 	s.preamble.waiting = w.waits.total

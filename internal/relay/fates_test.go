@@ -43,7 +43,7 @@ var fates = []struct {
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
-	{derived, "arrivals: earlier request behind; batch: at size; Session: heldAt", "the present request's wait is in waitingSince, and later ones count from the successor's start"},
+	{derived, "arrivals: earlier request behind since until; batch: at size; Session: heldAt", "the present request's wait is in waitingSince, and later ones count from the successor's start"},
 
 	// The conversation.
 	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},

@@ -16,6 +16,9 @@ That time is now taken off, even from a cancel that had to wait for an agent or 
 **Tried for the open case.** `SO_TIMESTAMPNS` should date each read. But the kernel merges unread segments and keeps the later date: of two writes a second apart, the first byte had the time of the second.
 So the proxy cannot tell that case from one in which both requests came after the cancel, and to stop the wrong statement is worse than to miss one.
 
+**Tried next.** `epoll` lists descriptors in the order in which they became ready, also while its process is stopped. In a small program a timer's place in that list told the two cases apart.
+To date a socket's first byte so takes about 40 timers in every loop, 250 ms apart, and a record of which request began with that byte. It was not built: it would wake idle proxies and change the loop of all traffic, for a pause that meets a cancel and a pipeline.
+
 **Across a partition** no fix is possible. The tester of the core, a model, lost 25 cancels that had gone to a proxy which was cut off. That had no path to the session's proxy or to the primary,
 and a CancelRequest has no reply that could say so. It tries for 10 s, or until an agent on its own side has taken the cancel.
 

@@ -14,7 +14,9 @@ Time behind a request that runs, or that queues for a backend, still does not co
 **A long pipeline** still waited anew for each 256 KiB, as `long_pipeline_waits_in_turn` of a later tester, a model, showed. The session stops reading there, and dated the rest by when it read it.
 In an outage it now dates all input by when it stopped, until the socket is empty. So a request that joins such a backlog can be refused early. That takes a system call for each of those reads.
 
+**A short break** in an outage gave a request whose turn came then a whole new limit, as that tester's `pipelined_request_forgets_an_earlier_outage` showed. It now takes over the outage that those ahead of it have waited out since it came, unless that ended over 3 s ago.
+
 **Cost.** Two comparisons for each read from a client, and at most 40 entries for a session whose input is waiting.
 A proxy's own freeze counts as an outage. After one of 12 s it refuses every pipelined request that it holds, though the primary is well, where it used to fail only the first. After one of 6 s it serves them.
 
-**Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early. `TestInputThatIsNotReadYetWaitsForAPrimaryToo` has the long pipeline.
+**Test.** `TestPipelinedRequestsWaitForAPrimaryTogether`, under both protocols. It also fails for a refusal that comes early. `TestInputThatIsNotReadYetWaitsForAPrimaryToo` has the long pipeline, and `TestAPipelinedRequestKeepsItsWaitOverAShortBreak` the break.
