@@ -1,6 +1,6 @@
 """An ALTER SYSTEM that has succeeded on a direct connection survives a failover, also on a primary with no gate.
 
-Steps: a proxy's client binds such a statement. The primary's agent freezes, as the loss of its host would have it a moment later.
+Steps: a proxy's client sends such a statement, and its backend is slow. The primary's agent freezes, as the loss of its host would have it a moment later.
 A direct connection runs another, and the server is killed. With CONTROL=1 the proxy's client does nothing.
 Expected: the direct statement is refused, or the new primary has its value.
 Today: it succeeds, and is lost.
@@ -8,17 +8,21 @@ Cause: the bar on direct statements is lifted for a proxy's (internal/relay/alte
 """
 
 import os
-import select
+from pathlib import Path
 
-from lib import Wire, ask, bind, case, failed, message, need, parse, wait_for, within, without_gate
+from lib import ask, background, case, failed, need, value, wait_for, within, without_gate
 
 
 def steps(db):
     wait_for(db.could_switch_over, "the standbys are not ready")
-    primary, server, client = db.primary(), db.server(), Wire(db.connect())
+    primary, server, client = db.primary(), db.server(), db.connect()
+    bar = Path(db.nodes[primary]["data_dir"], "postgresql.auto.conf.tmp")
+    wait_for(bar.exists, "direct statements are not barred")
     if not os.environ.get("CONTROL"):
-        client.send(parse("ALTER SYSTEM SET temp_buffers = '55MB'"), bind(), message(b"H"))
-        need(select.select([client.socket], [], [], 45)[0], "the Bind was not answered")
+        client.execute("SELECT pg_advisory_lock(42)")  # which ties it to one backend
+        db.freeze([value(server, "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = 42")])
+        background(ask, client, "ALTER SYSTEM SET temp_buffers = '55MB'")
+        wait_for(lambda: not bar.exists(), "the bar on direct statements was not lifted")
     db.freeze([db.nodes[primary]["agent_pid"]])
     answer = ask(server, "ALTER SYSTEM SET work_mem = '77MB'")
     db.crash(primary)

@@ -1,6 +1,7 @@
 """Reads that wait for one table's lock do not keep others from the rest of the database.
 
-Steps: on one node with a budget of 16, lock a table. Twenty different reads of it reach a proxy together. Another client writes elsewhere. With CONTROL=1 they are writes.
+Steps: on one node with a budget of 16, lock a table. Twenty different reads of it reach a proxy together. Another client writes elsewhere. That is done five times.
+With CONTROL=1 the twenty are writes.
 Expected: that write succeeds.
 Today: it gets 53300.
 Cause: only a burst of writes leaves the last backend until the agent has said what they wait for (internal/pool).
@@ -15,19 +16,23 @@ WAITERS = "SELECT count(*) FROM pg_locks WHERE relation = 'locked'::regclass AND
 
 def steps(db):
     columns = [f"c{i}" for i in range(20)]
-    db.setup(f"CREATE TABLE locked ({', '.join(f'{name} int' for name in columns)})", "CREATE TABLE other (n int)")
-    migration, server, bystander, readers = db.server(), db.server(), db.connect(), [db.connect() for _ in columns]
-    for opening in [background(ask, reader, "SELECT pg_sleep(0.5)") for reader in readers]:
-        opening.result()
-    migration.execute("BEGIN; LOCK locked")
-    db.freeze(proxy := db.proxy_pids())
-    for reader, name in zip(readers, columns):
-        Wire(reader).send(query(f"UPDATE locked SET {name} = 1" if os.environ.get("CONTROL") else f"SELECT {name} FROM locked"))
-    db.thaw(proxy)
-    wait_for(lambda: value(server, WAITERS) >= 4, "the statements did not wait")
-    answer = ask(bystander, "INSERT INTO other VALUES (1)")
-    migration.execute("ROLLBACK")
-    assert not failed(answer), f"a write to another table got {answer}"
+    db.setup(f"CREATE TABLE locked ({', '.join(f'{name} int' for name in columns)})", "INSERT INTO locked DEFAULT VALUES", "CREATE TABLE other (n int)")
+    reads = [query(f"SELECT {name}, pg_sleep(0.3) FROM locked") for name in columns]  # too slow to share a backend
+    migration, server, bystander, readers = db.server(), db.server(), db.connect(), [Wire(db.connect()) for _ in columns]
+    for _ in range(5):  # it takes backends that are open and idle
+        for opening in [background(reader.ask, read) for reader, read in zip(readers, reads)]:
+            opening.result()
+        migration.execute("BEGIN; LOCK locked")
+        db.freeze(proxy := db.proxy_pids())
+        for reader, name, read in zip(readers, columns, reads):
+            reader.send(query(f"UPDATE locked SET {name} = 1") if os.environ.get("CONTROL") else read)
+        db.thaw(proxy)
+        wait_for(lambda: value(server, WAITERS) >= 4, "the statements did not wait")
+        answer = ask(bystander, "INSERT INTO other VALUES (1)")
+        migration.execute("ROLLBACK")
+        assert not failed(answer), f"a write to another table got {answer}"
+        for reader in readers:
+            reader.reply()
 
 
 case(steps, backends=16, replicas=0)
