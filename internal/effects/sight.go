@@ -72,7 +72,7 @@ func (c *catalog) intruded(q *Query) bool {
 
 // noteCrowding ends the analysis of a text for any session.
 func (c *catalog) noteCrowding(q *Query) {
-	if c.TellsParts && q.UsesCatalog() {
+	if c.TellsParts && q.UsesCatalog() && !slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.Flags&Unparsed != 0 }) {
 		q.intruded = c.intruded(q)
 		q.Crowded = q.intruded || slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.harm() != 0 })
 	}
@@ -87,6 +87,8 @@ func (a *Analyzer) narrow(broad *Query, text []byte, d dialect, hurried bool) *Q
 	var q *Query
 	if cacheable {
 		key, cacheable = appendKey(append(binary.AppendUvarint([]byte{markAlong}, uint64(len(a.along))), a.along...), &scanner{text: text, dialect: d})
+	}
+	if cacheable {
 		q = a.cache.find(key, text, d)
 	}
 	if q == nil || !a.catalog.knows(q) {

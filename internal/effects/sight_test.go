@@ -76,6 +76,7 @@ func TestOnlyWhatASessionCanFindCounts(t *testing.T) {
 		select set_config('search_path', lower('x'), true); select 1
 		select set_config('search_path', $1, true), body()
 		execute p; select 1
+		select 1; select 'unclosed
 		do $$ declare v lodger.text := 1; begin end $$
 		create function f() returns int language sql set search_path = lodger as 'select 1'; select f()`
 	testkit.EachVersion(t, func(t *testing.T, version int) {
