@@ -53,7 +53,7 @@ func (a *Analyzer) Unwatched() bool { return a.catalog.Unwatched }
 
 // UnheardSign returns the value of probe.UnheardSign if a backend's check must compare it, and every role may.
 func (a *Analyzer) UnheardSign() string {
-	if c := a.catalog; c.Unwatched && c.TellsChanges && c.unit(bindingsUnit) != nil {
+	if c := a.catalog; c.Untriggered && c.TellsChanges && c.unit(bindingsUnit) != nil {
 		return c.unit(bindingsUnit).Sign
 	}
 	return ""
@@ -66,8 +66,14 @@ func (a *Analyzer) UsesType(q *Query) bool {
 	})
 }
 
-const unwatchedQuery = `select current_setting('event_triggers', true) is not distinct from 'off'
-	or not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')`
+// Untriggered is Unwatched for sure. That is also true if only the agent's own connection has turned event triggers off.
+func (a *Analyzer) Untriggered() bool { return a.catalog.Untriggered }
+
+const (
+	lacksTrigger     = `not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')`
+	unwatchedQuery   = `select current_setting('event_triggers', true) is not distinct from 'off' or ` + lacksTrigger
+	untriggeredQuery = `select ` + lacksTrigger + ` or exists (select from pg_file_settings where lower(name) = 'event_triggers' and setting ~* '^(of|f|n|0)')`
+)
 
 // TellsChanges reports whether any user may run probe.Changed and probe.ClosedSchemas.
 func (a *Analyzer) TellsChanges() bool { return a.catalog.TellsChanges }

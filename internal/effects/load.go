@@ -138,12 +138,13 @@ var steps = []step{
 
 	{bindingsUnit.kind(), bindingsQuery + ` order by 1, 2`, (*loader).binding},
 	{bindingsUnit.kind(), accessQuery, (*loader).access},
-	{bindingsUnit.kind(), `select ` + probe.UnheardSign + ` where (` + unwatchedQuery + `)`, func(l *loader, r row) { l.units[bindingsUnit].Sign = r.text(0) }},
+	{bindingsUnit.kind(), `select ` + probe.UnheardSign + ` where (` + untriggeredQuery + `)`, func(l *loader, r row) { l.units[bindingsUnit].Sign = r.text(0) }},
 
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},
 	{ofDatabase, probe.Hidden, func(l *loader, r row) { l.HidesLocks, l.HidesSettings = r.flag(0), r.flag(1) }},
 	{ofDatabase, unwatchedQuery, func(l *loader, r row) { l.Unwatched = r.flag(0) }},
+	{ofDatabase, untriggeredQuery, func(l *loader, r row) { l.Untriggered = r.flag(0) }},
 	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
 	{ofDatabase, operatorsQuery, (*loader).operator},
 	{ofDatabase, castsQuery, (*loader).cast},

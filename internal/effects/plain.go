@@ -211,7 +211,7 @@ func (r *plainReader) readName(place *uint8) bool {
 	case called && meaning != cueOpens && meaning != cueClause && meaning != cueFrom:
 		r.calling = true
 		return !qualified && r.readCall(string(name))
-	case qualified && (r.catalog.Unwatched || len(r.catalog.named(string(name)).functions) > 0): // a look must then find a new one by its name
+	case qualified && (r.catalog.Untriggered || len(r.catalog.named(string(name)).functions) > 0): // a look must then find a new one by its name
 		r.field(string(name), true)
 	}
 	return true

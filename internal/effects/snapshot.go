@@ -215,6 +215,7 @@ type database struct {
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
 	HidesLocks     bool     `json:",omitempty"` // see Analyzer.ListsLocks
 	Unwatched      bool     `json:",omitempty"` // see Analyzer.Unwatched
+	Untriggered    bool     `json:",omitempty"` // see Analyzer.Untriggered
 	HidesSettings  bool     `json:",omitempty"`
 	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs
 	TellsVetoes    bool     `json:",omitempty"` // and their Vetoes, and tells which functions return sets

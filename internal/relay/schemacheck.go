@@ -47,7 +47,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
-		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Unwatched() // see sendCheck
+		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Untriggered() // see sendCheck
 		w.noteLateDraw(st)
 	}
 }

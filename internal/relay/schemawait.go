@@ -66,7 +66,7 @@ func (s *Session) needRefresh(earliest schemawatch.Refresh) {
 
 // needsWholePass reports whether q may have met a change that nobody has announced, and that a look at its names does not find.
 func (db *database) needsWholePass(q *effects.Query, earliest schemawatch.Refresh) bool {
-	return db.analyzer.Unwatched() && !db.refreshes.CoverAll(earliest) && q.ComputesNames()
+	return db.analyzer.Untriggered() && !db.refreshes.CoverAll(earliest) && q.ComputesNames()
 }
 
 // mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come. The

@@ -12,6 +12,7 @@ a statement went by the old definition, and a setting that the new one made was 
 A statement that computes a name waits for a full pass, and `f` is among the names of `row.f`.
 
 **Wrong guess.** The sum was first sent in blocks too. That is [an earlier bug](schema-check-reads-catalogs.md): an idle block then keeps its locks on those catalogs.
+It also went by `event_triggers` as the agent's own connection has it, which is off from PostgreSQL 17. So every block paid for a look, as `TestWhatATransactionCosts` showed. It now goes by the configuration files.
 
 **Cost.** None with the trigger. [The manual](../../docs/effects.md#ddl-on-a-direct-connection) lists what it is without. The sum takes the right to read those catalogs, and goes unasked where `PUBLIC` lacks it.
 
