@@ -98,11 +98,17 @@ func (s *Session) noteWait(elapsed time.Duration) time.Duration {
 // outageStart is from when an outage counts against the request. A primary is often slow before it fails, so a long outage
 // takes in the time that the request had been running. A short one does not, and nor does any for a statement that is long by itself.
 func (s *Session) outageStart() time.Duration {
-	r, began := s.r, s.w.began
-	if start := r.frontier.KeptUp(); r.now-start < 2*r.longWait() || start-began >= r.cfg.Hold/2 {
-		return max(start, began)
+	if r, start := s.r, s.r.frontier.KeptUp(); r.now-start < 2*r.longWait() {
+		return max(start, s.w.began)
 	}
-	return began
+	return s.longOutageStart()
+}
+
+func (s *Session) longOutageStart() time.Duration {
+	if start := s.r.frontier.KeptUp(); start-s.w.began >= s.r.cfg.Hold/2 {
+		return start
+	}
+	return s.w.began
 }
 
 // waitedSoFar is the total for the present request.

@@ -84,6 +84,24 @@ func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
 	}
 }
 
+func TestTheTimeBeforeAnOutageCountsAcrossWorkers(t *testing.T) {
+	for _, request := range bothProtocols {
+		w := newSimulation(t, 1, 2)
+		c, hold := w.newClient().keep(), w.relay.cfg.Hold
+		w.wait(hold)
+		w.crash()
+		c.s.Receive(request)
+		c.s.w.began -= hold * 35 / 100 // as if it had been running
+		w.wait(hold * 12 / 100)
+		c.checkpoint()
+		c.inherit()
+		w.wait(hold * 43 / 100)
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold / 10)
+		w.want("at the limit", c.answer(), codeNoPrimary)
+	}
+}
+
 func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T) {
 	w, c := sendInBlock(t, simpleQuery(insertRow))
 	w.crash()

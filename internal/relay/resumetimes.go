@@ -91,7 +91,11 @@ func (s *Session) waitedByNow() time.Duration {
 	case s.r.serving():
 		return s.waitedSoFar()
 	}
-	return max(s.waitedSoFar(), s.adopted().waited+s.r.now-s.outageStart())
+	start := s.outageStart()
+	if s.backend == nil { // a successor could not tell when this outage has become a long one
+		start = s.longOutageStart()
+	}
+	return max(s.waitedSoFar(), s.adopted().waited+s.r.now-start)
 }
 
 // followWait is part of the sweep. A checkpoint of a request that waits is so recent that all the time since is the proxy's absence.

@@ -28,3 +28,6 @@ The first fix also let the inherited wait take the second that a new worker gets
 **Not covered.** [Why a backend ended still dies with a worker](facts-that-die-with-a-worker.md).
 
 **Test.** `resumefacts_test.go` in `internal/relay`; `TestAWriteOutlivesItsClientAndThenItsWorker` in `test/operate`; the second and third cases in `test/known/fixed`.
+
+**Later** a tester, a model, found that a worker which died in an outage's first 2 s lost the time for which a request had run before it. A write of 3.5 s got its 08007 after 13 s (`new_worker_forgets_the_time_before_an_outage`).
+The checkpoint of a request that has no backend now takes the outage for a long one. Its successor so has up to 5 s less, even if the outage is short. `TestTheTimeBeforeAnOutageCountsAcrossWorkers` shows it.
