@@ -84,6 +84,23 @@ func FuzzPlainSelect(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) { checkPlain(t, a, text) })
 }
 
+func TestAListOfSchemasShowsTheTemporaryOne(t *testing.T) {
+	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
+	for query, shows := range map[string]bool{
+		"select count(*) from pg_namespace where oid = pg_my_temp_schema()":                                                    true,
+		"select nspname from pg_namespace join pg_roles r on r.oid = nspowner where nspname = any(current_schemas(true))":      true,
+		"with s as (select oid from pg_namespace where not pg_is_other_temp_schema(oid)) table s":                              true,
+		"select from pg_namespace n left join pg_class on n.oid = relnamespace where nspname = any(current_schemas(true))":     true,
+		"select from pg_class left join pg_namespace n on n.oid = relnamespace where nspname = any(current_schemas(true))":     false,
+		"select from pg_class where relnamespace in (select oid from pg_namespace where nspname = any(current_schemas(true)))": false,
+		"select from pg_namespace where nspname = any(current_schemas(false))":                                                 false,
+	} {
+		if parsed := Uncached(a, query, Lexing{}); parsed[0].Traits&ShowsTemporarySchema != 0 != shows {
+			t.Errorf("%s: got %+v", query, parsed)
+		}
+	}
+}
+
 // A query that could show another's temporary schema is refused in a transaction that cannot move. Lookups of the catalogs must not be.
 func TestALookupByTheSearchPathShowsNoTemporarySchema(t *testing.T) {
 	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)

@@ -92,3 +92,40 @@ func (w *walker) noteListedCall(n *pg.SubLink) {
 		w.comparedCall = outer.Args[0].GetFuncCall()
 	}
 }
+
+// noteListedSchemas follows a statement. A comparison finds no object in an empty schema, but it does find the schema itself.
+func (w *walker) noteListedSchemas(tree *pg.Node) {
+	if w.Traits&ComparesTemporarySchema == 0 {
+		return
+	}
+	isSchemas := func(table *pg.RangeVar) bool {
+		return table != nil && slices.Contains([]string{"pg_namespace", "schemata"}, w.src.resolve(table.Relname))
+	}
+	from := tree.GetSelectStmt().GetFromClause()
+	listed := len(from) == 1 && isSchemas(from[0].GetRangeVar())
+	var compares, schemas, others bool
+	contains([]*pg.Node{tree}, func(node any) bool {
+		switch n := node.(type) {
+		case *pg.FuncCall:
+			_, name := w.qualified(n.Funcname)
+			var args arguments
+			if len(n.Args) == 1 {
+				args = arguments{{texts: func() []string { return w.texts(n.Args[0]) }}}
+			}
+			compares = compares || temporarySchemaTraits(name, args, true) != 0
+		case *pg.RangeVar:
+			schemas, others = schemas || isSchemas(n), others || !isSchemas(n) && !w.cteReads[n] && !describesSchemas[w.src.resolve(n.Relname)]
+		case *pg.JoinExpr:
+			keepsLeft, keepsRight := n.Jointype == pg.JoinType_JOIN_LEFT, n.Jointype == pg.JoinType_JOIN_RIGHT
+			both := n.Jointype == pg.JoinType_JOIN_FULL
+			listed = listed || (keepsLeft || both) && isSchemas(n.Larg.GetRangeVar()) || (keepsRight || both) && isSchemas(n.Rarg.GetRangeVar())
+		}
+		return false
+	})
+	if compares && (listed || schemas && !others) {
+		w.Traits |= ShowsTemporarySchema
+	}
+}
+
+// describesSchemas are the catalogs that have a row for an empty schema to join.
+var describesSchemas = setOf("pg_authid pg_roles pg_user pg_description")

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/control"
 	"holdfast/internal/pool"
 	"holdfast/internal/probe"
 	"holdfast/internal/session"
@@ -15,9 +16,11 @@ var (
 	sqlVisible = session.Own(probe.Visible, oidText)
 )
 
-// noteSetByCode follows a statement whose code may change a setting.
+// noteSetByCode follows a statement whose code may change a setting, or leave it at its default, where a reload must still reach it.
 func (s *Session) noteSetByCode(name string) {
-	if a := s.class.db.analyzer; !s.isAnyones(name) && !a.Builtin() && !s.startup.Has(name) {
+	a := s.class.db.analyzer
+	listed := !isCustom(name) && !session.Identity(name) && name != control.IdleSessionTimeout // no backend has the session's value of that
+	if !a.Builtin() && !s.startup.Has(name) && (!s.isAnyones(name) || listed && a.ListsSettings()) {
 		s.w.delta.Add(session.ByCode, name)
 	}
 }

@@ -189,7 +189,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			} else {
 				s.assign(name, set.Reset)
 			}
-			if st.RunsCode && !set.Local {
+			if !set.Local && !st.IsSet && (st.RunsCode || !st.SetsSure || set.MayBeNull || resetsInCode(set, bind)) {
 				s.noteSetByCode(name)
 			}
 			if !set.Local {
