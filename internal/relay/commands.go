@@ -281,12 +281,29 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 	return true
 }
 
+// standInForCommand gives the backend a transaction to end. The server treats a batch's later Executes otherwise than its first, so it gets one if more may follow.
+func (s *Session) standInForCommand() {
+	w := s.w
+	follows, seen := !w.block && !w.script.active && !s.class.db.analyzer.Builtin(), 0
+	for msg := range wire.Messages(w.unread()) {
+		if seen++; seen == 2 {
+			follows = follows && msg[0] != wire.Sync
+			break
+		}
+	}
+	if follows {
+		s.run(sqlIsolation, support)
+	} else {
+		s.sendClose('S', noStatement, support)
+	}
+}
+
 // takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
 func (s *Session) takeSnapshot() { s.run(sqlGet[1], support, []byte("role")) }
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {
-	if len(stmts) != 1 {
+	if s.noteUseOfLent(stmts); len(stmts) != 1 {
 		return
 	}
 	switch st := &stmts[0]; st.Kind {

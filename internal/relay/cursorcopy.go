@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"regexp"
@@ -173,6 +174,9 @@ func (s *Session) declareAgain() {
 
 // keepCursor follows a transaction whose outcome is known.
 func (s *Session) keepCursor() {
+	if s.w.commit.Failed() {
+		s.takeCursorsBack()
+	}
 	if c := s.w.holdings.cursor; c != nil && c.closed && !s.w.commit.Failed() {
 		if s.cursors == nil {
 			s.cursors = &keptCursors{}
@@ -288,7 +292,7 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		role = prelude
 		s.run(sqlBeginPrelude, role)
 	}
-	var failed session.Cursors
+	var failed, lent session.Cursors
 	for _, c := range s.cursors.now {
 		if c.Failed {
 			failed = append(failed, session.Cursor{Result: c.Result, Name: c.Name, Failed: true, Returned: true})
@@ -296,6 +300,7 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		if c.Returned {
 			continue
 		}
+		lent = append(lent, c)
 		scroll := " no scroll"
 		if c.Scrolls {
 			scroll = " scroll"
@@ -309,7 +314,36 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		s.w.implicit = false
 	}
 	s.cursors.now = failed
-	s.settleCursors()
+	if s.settleCursors(); !ahead {
+		s.cursors = cmp.Or(s.cursors, &keptCursors{})
+		s.cursors.lent = lent
+		s.w.delta.Append(session.LentCursors, "")
+	}
 	s.setPin(s.pin | session.HeldCursors)
 	s.w.flags, s.backend.soiledBy = s.w.flags|effects.Holds, s
+}
+
+// noteUseOfLent follows statements that are being sent, or an Execute or a Close with none. No rollback moves a cursor back, so the copies stand only after a mere look at pg_cursors.
+func (s *Session) noteUseOfLent(stmts []effects.Statement) {
+	if s.cursors == nil || s.cursors.lent == nil {
+		return
+	}
+	mayUse := func(st effects.Statement) bool {
+		hides := st.RunsCode || st.Secured || st.Flags&effects.Writes != 0 || st.Traits&effects.ReadsView != 0
+		return st.IsFetch || st.Splices || st.Kind == effects.Execute || st.Flags&(effects.Holds|effects.Opaque) != 0 ||
+			st.Fetches && (hides || bytes.Contains(bytes.ToLower(s.w.running()), []byte("cursor_to_xml")))
+	}
+	if len(stmts) == 0 || slices.ContainsFunc(stmts, mayUse) {
+		s.cursors.lent = nil
+	}
+}
+
+// takeCursorsBack follows a rollback that has closed those.
+func (s *Session) takeCursorsBack() {
+	if k := s.cursors; k != nil && k.lent != nil {
+		for _, c := range k.lent {
+			k.now = k.now.With(c)
+		}
+		s.settleCursors()
+	}
 }

@@ -18,6 +18,8 @@ type keptCursors struct {
 	start         session.Cursors // of the transaction
 	offered, told session.Cursors // with the replies that are set aside for the client, and given to it
 	charged       int
+
+	lent session.Cursors // declared on the backend within the transaction, while nothing can have moved or closed them there
 }
 
 func (k *keptCursors) all() session.Cursors {
@@ -36,7 +38,7 @@ func (s *Session) settleCursors() {
 	}
 	size := k.now.Size()
 	s.r.cursors.bytes += size - k.charged
-	*k = keptCursors{k.now, k.now, k.now, k.now, size}
+	*k = keptCursors{k.now, k.now, k.now, k.now, size, nil}
 }
 
 func (s *Session) dropCursors() {

@@ -71,7 +71,7 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 	if !s.usable() || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
 		return false
 	}
-	s.sendClose('S', noStatement, support) // so that the backend has a transaction to end
+	s.standInForCommand()
 	w.delta.Append(kind, st.Name)
 	s.complete(tag)
 	return true

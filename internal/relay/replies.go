@@ -55,6 +55,8 @@ func (s *Session) reply(e *expect, msg []byte) {
 		s.executed(e)
 	case functionCallResponse:
 		s.executed(e)
+	case wire.CloseComplete:
+		s.noteUseOfLent(nil)
 	case wire.CopyInResponse:
 		if s.copiedAhead(e) || s.deliver() {
 			w.copying, w.drain = true, true

@@ -76,7 +76,9 @@ func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 		w.delta.Release(st.Name, sentAt, w.pending <= 1)
 	} else {
 		w.delta.RollBackTo(st.Name, sentAt)
-		w.putOffAgain()
+		if w.putOffAgain(); !w.delta.Any(session.LentCursors) {
+			s.takeCursorsBack()
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 	Listened
 	Unlistened
 	LocalDefault // a Localized or Unsure change may have been to the default
+	LentCursors  // the proxy declared the session's kept cursors on the backend
 
 	Loans   = Lent | LentAll
 	Changed = Assigned | Localized

@@ -471,6 +471,26 @@ var readBackScripts = map[string]string{
 		r: Query select current_user, session_user
 		r: Query begin; set local session authorization alice; select current_user; commit
 		r: Query select current_user, session_user`,
+	"a kept cursor that is listed and then rolled back": `
+		a: Query declare c scroll cursor with hold for select generate_series(1, 9)
+		a: Query fetch c
+		a: Query begin; insert into t values (1); savepoint s; select count(*) from pg_cursors where name = 'c'
+		a: Query rollback to s; fetch c
+		a: Query savepoint u; select count(*) from pg_cursors where name = 'c'; release u; savepoint v; rollback to v
+		a: Query rollback
+		MOVE
+		a: Query fetch c
+		a: Query begin; insert into t values (1); select count(*) from pg_cursors where name = 'c'; fetch c; commit
+		a: Query fetch c
+		a: disconnect
+		b: Query declare c cursor with hold for select generate_series(1, 9)
+		b: Query begin; insert into t values (1); select count(*) from pg_cursors where name = 'c'; fetch c; rollback
+		b: ?34000 Query fetch c
+		c: Query declare c cursor with hold for select generate_series(1, 9)
+		c: Query begin; insert into t values (1); select count(*) from pg_cursors where name = 'c'
+		c: Close P c | Sync
+		c: Query rollback
+		c: Query fetch c`,
 	"a kept cursor's name outside a block": `
 		a: Query declare c cursor with hold for select 1
 		a: Query declare c cursor for select 1
