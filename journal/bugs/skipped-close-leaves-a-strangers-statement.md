@@ -1,7 +1,7 @@
 # A skipped Close gave a session another's prepared statement
 
 Status: fixed
-Cases: `free_text_adopts_a_strangers_statement`, `failed_batch_adopts_strangers_statements`, `skipped_text_adopts_a_strangers_statement`, `code_executes_a_strangers_statement`
+Cases: `free_text_adopts_a_strangers_statement`, `failed_batch_adopts_strangers_statements`, `skipped_text_adopts_a_strangers_statement`, `code_executes_a_strangers_statement`, `code_runs_a_strangers_statement`
 
 **Found by** the testers of the core and of clients, both models, in random runs against a direct connection. After a batch had failed, a session that ran free text was given other sessions' `PREPARE`d statements, over its own. No fault was needed.
 Code that ran `EXECUTE` could reach them too, which e453cbd also has.

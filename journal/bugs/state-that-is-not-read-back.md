@@ -24,3 +24,5 @@ A custom setting is lost if no text spells it and its first reader is stored lat
 
 - To refuse the later reader. A migration that splices a column's definition from a table, and then adds a default with `current_setting`, got 55000 at its next insert. So would every older session that has run such text.
 - To pin the session. Each caller of a function with computed free text then keeps a backend for life. The same migration's session ended at a failover.
+
+A third was only argued: to refuse the reader if a backend that ran the text knows the name, which even a scrub leaves there. Those backends may be gone by then, and the same choice then returns.
