@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/priority"
+	"holdfast/internal/agent/signals"
 	"holdfast/internal/config"
 )
 
@@ -57,8 +58,7 @@ Signals:
 
 func runAgent(ctx context.Context, path string) error {
 	signal.Ignore(syscall.SIGHUP) // until there is something to reload
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGUSR2)
+	requests := signals.Catch()
 	binary, err := exec.LookPath(os.Args[0]) // by name, so that a link may be turned to a new release
 	if err != nil {
 		return err
@@ -72,10 +72,10 @@ func runAgent(ctx context.Context, path string) error {
 	}
 	priority.Claim()
 	if f.UnderPatroni() {
-		return runObserver(ctx, f, path, signals)
+		return runObserver(ctx, f, path, requests.Restart)
 	}
 	cfg, logger := agentConfig(f), f.Logger()
-	if cfg.AwaitOwnNames(ctx, logger) != nil {
+	if cfg.AwaitOwnNames(requests.Stop, logger) != nil && !requests.Restarted { // which has a server to stop
 		return nil //nolint:nilerr // it was told to stop
 	}
 	a, err := agent.New(cfg, logger)
@@ -89,39 +89,43 @@ func runAgent(ctx context.Context, path string) error {
 		return nil
 	})
 	go func() {
-		stop(awaitStop(ctx, signals, a, func() error { return tryBinary(ctx, binary, cfg.Listens()) }, logger))
+		stop(awaitStop(requests, a, func() error { return tryBinary(requests.Stop, binary, cfg.Listens()) }, logger))
 	}()
 
 	err = a.Run(ctx)
 	if errors.Is(err, agent.ErrRestart) {
 		logger.Info("starting again; the server keeps running", "reason", err)
-		signal.Ignore(syscall.SIGHUP, syscall.SIGUSR2) // which lasts through the exec, unlike a handler
-		return syscall.Exec(binary, os.Args, os.Environ())
+		return requests.Exec(binary)
 	}
 	return err
 }
 
-// awaitStop returns the cause with which the agent is to end.
-func awaitStop(ctx context.Context, signals chan os.Signal, a *agent.Agent, tryRestart func() error, logger *slog.Logger) error {
-	received := <-signals
-	for ; received == syscall.SIGUSR2; received = <-signals {
-		err := tryRestart()
-		if err == nil {
-			a.AnnounceRestart(ctx)
-			return agent.ErrRestart
-		}
-		logger.Error("restart refused; this agent carries on", "error", err)
+// awaitStop returns the cause with which the agent is to end. A request to stop overtakes a restart that has not been announced.
+func awaitStop(requests *signals.Requests, a *agent.Agent, tryRestart func() error, logger *slog.Logger) error {
+	if requests.Restarted {
+		a.AwaitResumed(requests.Hurry)
 	}
-	// Further signals stay caught, since to die now would leave the server running.
-	// A parent's death, for one, is signalled once for each of its threads.
-	if received == syscall.SIGTERM {
-		ctx, hurry := context.WithCancel(ctx)
-		defer hurry()
-		go func() {
-			<-signals
-			hurry()
-		}()
-		if err := a.HandOver(ctx, handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
+	tryLatest := func() error {
+		err := tryRestart()
+		for ; len(requests.Restart) > 0; err = tryRestart() { // the binary or the file may have changed again
+			<-requests.Restart
+		}
+		return err
+	}
+	for requests.Stop.Err() == nil {
+		select {
+		case <-requests.Stop.Done():
+		case <-requests.Restart:
+			if err := a.BetweenSwitchovers(requests.Stop, tryLatest); err == nil {
+				a.AnnounceRestart(requests.Hurry)
+				return agent.ErrRestart
+			} else if requests.Stop.Err() == nil {
+				logger.Error("restart refused; this agent carries on", "error", err)
+			}
+		}
+	}
+	if requests.Hurry.Err() == nil {
+		if err := a.HandOver(requests.Hurry, handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
 			logger.Warn("stopping without a switchover", "reason", err)
 		}
 	}

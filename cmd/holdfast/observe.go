@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"os"
-	"syscall"
 
 	"holdfast/internal/config"
 	"holdfast/internal/control"
@@ -11,7 +9,7 @@ import (
 )
 
 // runObserver is the agent under Patroni.
-func runObserver(ctx context.Context, f *config.File, path string, signals <-chan os.Signal) error {
+func runObserver(ctx context.Context, f *config.File, path string, restarts <-chan struct{}) error {
 	cfg, err := observerConfig(f)
 	if err != nil {
 		return err
@@ -26,10 +24,8 @@ func runObserver(ctx context.Context, f *config.File, path string, signals <-cha
 		return nil
 	})
 	go func() {
-		for received := range signals {
-			if received == syscall.SIGUSR2 {
-				logger.Warn("SIGUSR2 does nothing under Patroni; restart the agent, which leaves the server running")
-			}
+		for range restarts {
+			logger.Warn("SIGUSR2 does nothing under Patroni; restart the agent, which leaves the server running")
 		}
 	}()
 	return a.Run(ctx)

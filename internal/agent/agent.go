@@ -59,7 +59,7 @@ type Agent struct {
 	etcdDown  atomic.Bool
 	probing   atomic.Bool
 	testing   atomic.Bool // the disk
-	switching sync.Mutex
+	turn      turn
 	published published
 }
 
@@ -73,7 +73,7 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 	}
 	cfg = cfg.WithDefaults()
 	a = &Agent{cfg: cfg, log: log, events: make(chan event, 256), done: make(chan struct{}), notes: make(chan slog.Record, 1024)}
-	a.observe = make(chan struct{})
+	a.observe, a.turn = make(chan struct{}), newTurn()
 	a.rules = cluster.Config{Self: cfg.self().listed(), Host: engine.Host(), Adopt: cfg.Adopt, Boot: rand.Uint64() >> 1, FailureTimeout: cfg.FailureTimeout, Lease: cfg.Lease}
 	for _, m := range cfg.Members {
 		a.rules.Founders = append(a.rules.Founders, m.listed())

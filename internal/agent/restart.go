@@ -8,6 +8,31 @@ import (
 	"holdfast/internal/wait"
 )
 
+// AwaitResumed is for an agent that has just taken another's place. If it was the primary, it returns once it
+// could hand over again, or when the standbys have given it up.
+func (a *Agent) AwaitResumed(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, max(a.cfg.FailureTimeout, cluster.RestartGrace))
+	defer cancel()
+	for {
+		s := a.published.snapshot()
+		resumed := s.Serving && (s.CanHandOver || len(s.Record.Members) == 1)
+		if resumed || s.Record.Primary != a.cfg.Name || wait.Sleep(ctx, cluster.TickInterval) != nil {
+			return
+		}
+	}
+}
+
+// BetweenSwitchovers calls prepare when none is under way. If that succeeds, no other is begun.
+func (a *Agent) BetweenSwitchovers(ctx context.Context, prepare func() error) error {
+	err := a.turn.await(ctx)
+	if err == nil {
+		if err = prepare(); err != nil {
+			a.turn.release()
+		}
+	}
+	return err
+}
+
 // AnnounceRestart comes before ErrRestart. It returns once too many standbys know of the restart
 // for the rest to replace this primary, or if that takes longer than a lease.
 func (a *Agent) AnnounceRestart(ctx context.Context) {

@@ -29,10 +29,16 @@ func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
 	} else {
 		whenQuiet = func() { _ = a.archiveLog(ctx, a.rules.Patience(), false) } // the command outlives the server
 	}
-	_, err := a.switchOver(ctx, "", timeout, keeps{slots: true}, whenQuiet)
+	// A switchover that is under way goes first, but may be waiting for what this one can do without.
+	asked := time.Now()
+	if err := a.turn.seize(ctx, timeout/2); err != nil {
+		return err
+	}
+	timeout = max(timeout-time.Since(asked), timeout/2).Round(time.Second)
+	_, err := a.switchOver(ctx, ctx, "", timeout, keeps{slots: true}, whenQuiet)
 	if errors.Is(err, errLacksSlots) {
 		a.log.Warn("handing over without a logical slot", "reason", errors.Unwrap(err))
-		_, err = a.switchOver(ctx, "", timeout, keeps{}, whenQuiet)
+		_, err = a.switchOver(ctx, ctx, "", timeout, keeps{}, whenQuiet)
 	}
 	return err
 }

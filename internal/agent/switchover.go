@@ -42,18 +42,18 @@ var errNoCommit = errors.New("commits do not reach the standbys")
 // timeout, or no standby is fit to take over, nothing changes. Nor does it
 // if unlogged tables have rows, unless they may be emptied.
 func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration, emptyUnlogged bool) (cluster.Failover, error) {
-	return a.switchOver(ctx, to, timeout, keeps{slots: true, unlogged: !emptyUnlogged}, func() {})
+	if !a.turn.try() {
+		return cluster.Failover{}, errors.New("another switchover is under way, or the agent is restarting or stopping")
+	}
+	defer a.turn.release()
+	return a.switchOver(ctx, a.turn.wanted, to, timeout, keeps{slots: true, unlogged: !emptyUnlogged}, func() {})
 }
 
 // keeps is what a switchover must not lose.
 type keeps struct{ slots, unlogged bool }
 
-// switchOver calls whenQuiet while it holds the traffic back.
-func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration, keep keeps, whenQuiet func()) (cluster.Failover, error) {
-	if !a.switching.TryLock() {
-		return cluster.Failover{}, errors.New("another switchover is under way")
-	}
-	defer a.switching.Unlock()
+// switchOver is for whoever has the turn. It calls whenQuiet while it holds the traffic back. Once wanted has ended, it begins nothing more.
+func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.Duration, keep keeps, whenQuiet func()) (cluster.Failover, error) {
 	epoch := a.published.snapshot().Record.Epoch
 	if err := a.checkSuccessor(ctx, epoch, to); err != nil {
 		return cluster.Failover{}, err
@@ -68,6 +68,13 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 	}
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer context.AfterFunc(wanted, cancel)()
+	unchanged := func(reason error) (cluster.Failover, error) {
+		if errors.Is(preparing.Err(), context.Canceled) { // or else the caller has gone
+			reason = errStopping
+		}
+		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", reason)
+	}
 	if keep.unlogged {
 		err = a.spareUnlogged(preparing, timeout)
 	}
@@ -75,7 +82,7 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 		to, err = a.awaitSlotCopies(preparing, to)
 	}
 	if err != nil {
-		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
+		return unchanged(err)
 	}
 	defer a.published.drain(0)
 	a.log.Info("beginning a switchover")
@@ -93,7 +100,7 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 			err = a.spareUnlogged(preparing, lateRowPatience)
 		}
 		if errors.Is(err, errNoCommit) || errors.Is(err, errUnloggedData) {
-			return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", err)
+			return unchanged(err)
 		}
 		if err == nil {
 			if whenQuiet(); a.resign(epoch, successor) {
@@ -106,7 +113,7 @@ func (a *Agent) switchOver(ctx context.Context, to string, timeout time.Duration
 		}
 		a.published.drain(0)
 		if wait.Sleep(preparing, drainRest) != nil {
-			return cluster.Failover{}, fmt.Errorf("nothing was changed, because within %s %w", timeout, err)
+			return unchanged(fmt.Errorf("within %s %w", timeout, err))
 		}
 	}
 }

@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+var errStopping = errors.New("the agent is stopping")
+
+// turn puts switchovers, the agent's restart and its stop one after the other.
+type turn struct {
+	taken chan struct{}
+	// wanted ends when a stop can wait no longer for the switchover that has the turn.
+	wanted context.Context
+	want   context.CancelFunc
+}
+
+func newTurn() turn {
+	t := turn{taken: make(chan struct{}, 1)}
+	t.wanted, t.want = context.WithCancel(context.Background())
+	return t
+}
+
+func (t turn) try() bool {
+	select {
+	case t.taken <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (t turn) await(ctx context.Context) error {
+	select {
+	case t.taken <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// seize is await, and has the switchover that is under way give up after that long.
+func (t turn) seize(ctx context.Context, patience time.Duration) error {
+	defer time.AfterFunc(patience, t.want).Stop()
+	return t.await(ctx)
+}
+
+func (t turn) release() { <-t.taken }
