@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"log/slog"
+	"net/url"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -26,6 +27,8 @@ const (
 	dryRunTimeout   = 15 * time.Second
 	// listensVariable tells a dry run which addresses the agent that it is to replace will give up.
 	listensVariable = "HOLDFAST_AGENT_LISTENS"
+	// runsVariable tells it what that agent runs.
+	runsVariable = "HOLDFAST_AGENT_RUNS"
 )
 
 func init() {
@@ -89,7 +92,7 @@ func runAgent(ctx context.Context, path string) error {
 		return nil
 	})
 	go func() {
-		stop(awaitStop(requests, a, func() error { return tryBinary(requests.Stop, binary, cfg.Listens()) }, logger))
+		stop(awaitStop(requests, a, func() error { return tryBinary(requests.Stop, binary, cfg) }, logger))
 	}()
 
 	err = a.Run(ctx)
@@ -133,11 +136,11 @@ func awaitStop(requests *signals.Requests, a *agent.Agent, tryRestart func() err
 }
 
 // tryBinary has the installed binary judge the file, since it is the one that must start from it.
-func tryBinary(ctx context.Context, binary string, listens []string) error {
+func tryBinary(ctx context.Context, binary string, running agent.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--dry-run"})...)
-	cmd.Env = append(os.Environ(), listensVariable+"="+strings.Join(listens, " "))
+	cmd.Env = append(os.Environ(), listensVariable+"="+strings.Join(running.Listens(), " "), runsVariable+"="+running.Runs().Encode())
 	_, err := engine.Output(cmd)
 	return err
 }
@@ -147,6 +150,10 @@ func checkAgent(path string) error {
 	if err != nil {
 		return err
 	}
+	held, replaces := os.LookupEnv(listensVariable)
+	if f.UnderPatroni() && replaces {
+		return errors.New("the nodes now have a patroni address, so the agent must be stopped and started")
+	}
 	if f.UnderPatroni() {
 		_, err = observerConfig(f)
 		return err
@@ -155,11 +162,11 @@ func checkAgent(path string) error {
 		return err
 	}
 	cfg := agentConfig(f)
-	held, replaces := os.LookupEnv(listensVariable)
 	if err := cfg.Check(); err != nil || !replaces {
 		return err
 	}
-	return cfg.CheckListens(strings.Fields(held))
+	runs, err := url.ParseQuery(os.Getenv(runsVariable))
+	return errors.Join(err, cfg.CheckTakeOver(runs), cfg.CheckListens(strings.Fields(held)))
 }
 
 func agentConfig(f *config.File) agent.Config {

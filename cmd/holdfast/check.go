@@ -136,7 +136,8 @@ func (c *checklist) agent(f *config.File) {
 	case "postgres":
 		c.fail(postgres.CheckSettings(cfg.Settings))
 		if f.IsNode() {
-			c.fail(cmp.Or(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), postgres.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir)))
+			c.fail(cmp.Or(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), postgres.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir),
+				postgres.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
 		}
 	}
 	if len(f.Nodes) < 3 {

@@ -1,10 +1,14 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"net/url"
+	"os"
 	"slices"
 	"strings"
 
@@ -44,7 +48,36 @@ func (c Config) Check() error {
 	if _, err := c.Etcd.clientTLS(); err != nil || c.WithDefaults().Engine != EnginePostgres {
 		return err
 	}
-	return errors.Join(postgres.CheckSettings(c.Settings), postgres.CheckPrograms(c.PGBin, c.WithDefaults().RunAs, c.Settings))
+	c = c.WithDefaults()
+	return errors.Join(postgres.CheckSettings(c.Settings),
+		cmp.Or(postgres.CheckPrograms(c.PGBin, c.RunAs, c.Settings), postgres.CheckHBA(c.PGBin, c.RunAs, c.DataDir, c.HBA)))
+}
+
+// Runs holds, by key, what an agent must have in common with one whose running server it takes over.
+func (c Config) Runs() url.Values {
+	c = c.WithDefaults()
+	return url.Values{"name": {c.Name}, "engine": {c.Engine}, "dir": {c.Dir}, "data_dir": {c.DataDir}}
+}
+
+// CheckTakeOver fails if the agent could not carry on with the server of one that runs that. An earlier release does not say what it runs.
+func (c Config) CheckTakeOver(runs url.Values) error {
+	own := c.Runs()
+	for _, key := range slices.Sorted(maps.Keys(own)) {
+		was, is := runs.Get(key), own.Get(key)
+		if runs.Has(key) && was != is && !sameDir(was, is) {
+			return fmt.Errorf("agent.%s has changed from %s to %s, so the agent must be stopped and started", key, was, is)
+		}
+	}
+	if c = c.WithDefaults(); c.Engine != EnginePostgres {
+		return nil
+	}
+	return postgres.CheckData(c.PGBin, c.RunAs, c.DataDir)
+}
+
+func sameDir(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // Listens returns the addresses on which the agent's own process listens.

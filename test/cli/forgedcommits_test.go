@@ -2,9 +2,11 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/local"
@@ -35,5 +37,29 @@ func TestCommitsKeepsUnsignedLinesApart(t *testing.T) {
 	got := forgeAndList()
 	if got.NoneSigned || len(got.Last) != 1 || got.Last[0].PID != client.PgConn().PID() || len(got.Unsigned) != 1 || got.Unsigned[0].PID != 1 {
 		t.Errorf("with a forged line after the client's commit, it said %+v", got)
+	}
+
+	// The client goes on committing between the command's two readings of the log.
+	ctx = testkit.LongContext(t)
+	listed, written := make(chan struct{}), make(chan error, 1)
+	go func() {
+		for {
+			select {
+			case <-listed:
+				written <- nil
+				return
+			default:
+			}
+			if _, err := client.Exec(ctx, "insert into t values (2)"); err != nil {
+				written <- err
+				return
+			}
+		}
+	}()
+	got, err = c.Control().LastCommits(ctx, control.CommitsRequest{Proxy: "proxy1", Span: time.Hour})
+	close(listed)
+	testkit.Must(t, errors.Join(err, <-written))
+	if len(got.Unsigned) != 1 || got.Unsigned[0].PID != 1 {
+		t.Errorf("beside a client that commits, it said %+v", got)
 	}
 }

@@ -177,11 +177,6 @@ func Collect(cmd *exec.Cmd) ([]byte, error) {
 	return output.Bytes(), err
 }
 
-func lastLines(output []byte) string {
-	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-	return strings.Join(lines[max(0, len(lines)-4):], "; ")
-}
-
 // lock returns the emptied lock file, unless an earlier process still holds it.
 func (p *Process) lock() (*os.File, error) {
 	p.killed = false

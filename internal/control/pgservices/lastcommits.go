@@ -53,16 +53,33 @@ type commitList struct {
 	reached time.Time               // the time of the earliest commit so far
 	until   time.Time               // zero before the proxy's last commit has been found
 	doubted bool                    // an unsigned marker has named the proxy
+	// unsigned is nil if only signed tokens count. Otherwise it gets the lines that come from the others.
+	unsigned map[control.Commit]bool
 }
 
-// authorOf goes only by signed tokens, if there is a key.
+// logEnd is where a walk starts.
+type logEnd struct {
+	at      control.LSN
+	segment uint64   // the size of one
+	running []uint32 // transactions, just before
+}
+
+func (l *commitList) isUnsigned(token string) bool { return l.Key != nil && !l.Key.Signed(token) }
+
 func (l *commitList) authorOf(token string) (control.Author, bool) {
 	author, known := control.AuthorOf(token)
-	if known && l.Key != nil && !l.Key.Signed(token) {
+	if known && l.unsigned == nil && l.isUnsigned(token) {
 		l.doubted = l.doubted || author.Proxy == l.proxy
 		return control.Author{}, false
 	}
 	return author, known
+}
+
+// add appends a line that comes from that token.
+func (l *commitList) add(lines *[]control.Commit, line control.Commit, token string) {
+	if *lines = append(*lines, line); l.unsigned != nil && l.isUnsigned(token) {
+		l.unsigned[line] = true
+	}
 }
 
 func (l *commitList) pastSpan() bool { return l.reached.Before(l.until) }
@@ -84,23 +101,28 @@ func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !
 
 // LastCommits implements server.CommitLister.
 func (s *Services) LastCommits(ctx context.Context, request control.CommitsRequest) (control.Commits, error) {
+	var end logEnd
+	err := s.general.QueryRow(ctx, runningQuery).Scan(&end.segment, &end.running)
+	if err == nil {
+		end.at, err = s.Barrier(ctx)
+	}
+	if err != nil {
+		return control.Commits{}, err
+	}
 	signed := newCommitList(request)
-	commits, err := signed.walk(ctx, s)
+	commits, err := signed.walk(ctx, s, end)
 	if err != nil || !signed.doubted {
 		return commits, err
 	}
-	request.Key = nil
-	all, err := newCommitList(request).walk(ctx, s)
+	trusting := newCommitList(request)
+	trusting.unsigned = map[control.Commit]bool{}
+	all, err := trusting.walk(ctx, s, end)
 	if all.NoneSigned = len(commits.Last) == 0; all.NoneSigned {
 		return all, err
 	}
-	listed := map[control.Commit]bool{}
-	for _, line := range commits.Last {
-		line.Time = line.Time.UTC()
-		listed[line] = true
-	}
 	for _, line := range all.Last {
-		if line.Time = line.Time.UTC(); !listed[line] {
+		if trusting.unsigned[line] {
+			line.Time = line.Time.UTC()
 			commits.Unsigned = append(commits.Unsigned, line)
 		}
 	}
@@ -114,14 +136,9 @@ func newCommitList(request control.CommitsRequest) *commitList {
 	}
 }
 
-func (l *commitList) walk(ctx context.Context, s *Services) (control.Commits, error) {
-	var segment uint64
-	var running []uint32
-	if err := s.general.QueryRow(ctx, runningQuery).Scan(&segment, &running); err != nil {
-		return control.Commits{}, err
-	}
-	end, err := s.Barrier(ctx)
-	for _, xid := range running {
+func (l *commitList) walk(ctx context.Context, s *Services, start logEnd) (_ control.Commits, err error) {
+	end := start.at
+	for _, xid := range start.running {
 		l.sought[xid] = time.Time{}
 	}
 	for before, unsettled := end, time.Now(); err == nil && (!l.settled() || l.seeksCalls()); {
@@ -130,7 +147,7 @@ func (l *commitList) walk(ctx context.Context, s *Services) (control.Commits, er
 		} else if l.CallsFrom = l.reached; time.Since(unsettled) > callPatience {
 			break
 		}
-		from := (before - 1) - (before-1)%control.LSN(segment)
+		from := (before - 1) - (before-1)%control.LSN(start.segment)
 		if end, err = l.read(ctx, s, from, before, end); from == 0 || sqlState(err) == undefinedFile {
 			if err = nil; !l.settled() {
 				l.LogStart = l.reached
@@ -207,7 +224,7 @@ func (l *commitList) takeNote(description string) {
 	at := time.Unix(0, int64(seconds))
 	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !l.tooLate(at) {
 		l.callers[author] = true
-		l.Last = append(l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true})
+		l.add(&l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true}, token)
 	}
 }
 
@@ -228,13 +245,13 @@ func (l *commitList) takeMarker(token, text string, prepared bool) {
 	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
 	case author.Proxy != l.proxy || outdone || !sought && l.pastSpan() || l.tooLate(cmp.Or(at, l.reached)):
 	case at.IsZero():
-		l.open = append(l.open, commit)
+		l.add(&l.open, commit, token)
 	default:
 		if l.until.IsZero() && !prepared { // that may have been committed long after the proxy's end
 			l.until = at.Add(-l.Span)
 		}
 		l.listed[author] = at
-		l.Last = append(l.Last, commit)
+		l.add(&l.Last, commit, token)
 	}
 }
 
