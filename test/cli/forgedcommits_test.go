@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"holdfast/internal/control"
 	"holdfast/internal/local"
@@ -56,9 +55,10 @@ func TestCommitsKeepsUnsignedLinesApart(t *testing.T) {
 			}
 		}
 	}()
-	got, err = c.Control().LastCommits(ctx, control.CommitsRequest{Proxy: "proxy1", Span: time.Hour})
+	output, _ := run(t, "commits", "proxy1", "--config", c.ConfigPath("db1"), "--span", "1h", "--json")
 	close(listed)
-	testkit.Must(t, errors.Join(err, <-written))
+	got = control.Commits{}
+	testkit.Must(t, errors.Join(<-written, json.Unmarshal([]byte(output), &got)))
 	if len(got.Unsigned) != 1 || got.Unsigned[0].PID != 1 {
 		t.Errorf("beside a client that commits, it said %+v", got)
 	}
