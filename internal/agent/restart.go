@@ -13,9 +13,9 @@ import (
 func (a *Agent) AwaitResumed(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, max(a.cfg.FailureTimeout, cluster.RestartGrace))
 	defer cancel()
-	for {
+	for began := time.Now(); ; {
 		s := a.published.snapshot()
-		resumed := s.Serving && (s.CanHandOver || len(s.Record.Members) == 1)
+		resumed := s.Serving && (s.CanHandOver || len(s.Record.Members) == 1 || time.Since(began) > cluster.RestartGrace)
 		if resumed || s.Record.Primary != a.cfg.Name || wait.Sleep(ctx, cluster.TickInterval) != nil {
 			return
 		}
