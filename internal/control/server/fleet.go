@@ -430,8 +430,13 @@ func (f *fleet) setHabit(h commitmode.Habit) {
 func (f *fleet) drained() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	// A proxy that has backends from before this agent's start counts until it has reported, or been given up.
+	if len(f.inherited) > 0 {
+		return false
+	}
 	for _, m := range f.members {
-		if m.conn != nil && m.last.Drained != f.drain {
+		awaited := m.heard.IsZero() && len(m.backends) > 0 && m.present.Err() == nil
+		if (m.conn != nil || awaited) && m.last.Drained != f.drain {
 			return false
 		}
 	}

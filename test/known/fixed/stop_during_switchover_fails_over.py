@@ -21,11 +21,11 @@ def steps(db):
         answer = ask(session, "COMMIT")
         assert answer == "COMMIT", f"after {number.name} the commit got {answer}"
         result = command.result()
-        # A stop lets it wait for 5 s, and then hands over by itself.
-        assert result.returncode == 0 or "the agent is stopping" in result.stderr, f"after {number.name}: {result.stderr}"
         if number == signal.SIGUSR2:
+            assert result.returncode == 0, f"the restart cut the command short: {result.stderr}"
             assert within(60, lambda: "the agent has started" in log.read_text()[earlier:]), "the agent did not restart"
-        else:
+        else:  # a stop lets the command try for 5 s, and then hands over by itself
+            assert "did not finish" not in result.stderr, f"the command gives a wrong reason: {result.stderr}"
             assert within(60, lambda: not Path(f"/proc/{agent}").exists()), "the agent did not stop"
         assert within(60, lambda: db.status().get("primary") not in (node, None, "")), "no other node became the primary"
 

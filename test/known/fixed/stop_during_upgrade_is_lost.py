@@ -35,6 +35,7 @@ def steps(db):
         agent = next(n["agent_pid"] for n in json.loads((db.dir / "cluster.json").read_text())["nodes"] if n["name"] == node)
         server, session, log = db.postmaster(node), db.connect(), db.dir / "logs" / f"{node}.log"
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (1)")
+        wait_for(lambda: any('"proxy1"' in path.read_text() for path in (db.dir / node).glob("proxies.json")), "the agent has not noted the proxy's backend")
         earlier = len(log.read_text())
         signals(db.dir / "conf" / f"{node}.toml", log, agent)
         assert within(30, lambda: "beginning a switchover" in log.read_text()[earlier:]), f"{signals.__name__}: no switchover began"
