@@ -63,11 +63,15 @@ func (c *catalog) mayLeadToCode(name string) bool {
 		slices.ContainsFunc(found.types, func(o object) bool { return acts(o.Node) })
 }
 
-const statementStart = `(?:^|[;'$]|\*/)\s*`
+const (
+	statementStart = `(?:^|[;'$]|\*/)\s*`
+	// loneConstant is the start of one that no word follows, unlike those in "load 'A12' is late" and "load $500".
+	loneConstant = `(?:e?'+[^']*(?:$|'+\s*(?:$|[^\w\s]))|\$(?:$|\D))`
+)
 
 var (
 	unlistens   = regexp.MustCompile(statementStart + `unlisten\b`)
-	staysOpaque = regexp.MustCompile(`\bsetseed"?\s*\(|\bset_config"?\s*\(\s*'+seed'|` + statementStart + `(?:set\s+(?:session\s+|local\s+)?seed\s*(?:=|to\b)|load\s+(?:e?'|\$))`)
+	staysOpaque = regexp.MustCompile(`\bsetseed"?\s*\(|\bset_config"?\s*\(\s*'+seed'|` + statementStart + `(?:set\s+(?:session\s+|local\s+)?seed\s*(?:=|to\b)|load\s+` + loneConstant + `)`)
 )
 
 // SpeltIn returns SpellsUnlisten and SpellsOpaque, as far as a value has such a command.

@@ -20,6 +20,9 @@ var (
 // does not show those that the transaction itself has made.
 func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque|effects.Schema) != 0 }
 
+// defersText reports whether those may splice free text, which can change the session's statements.
+func (w *work) defersText() bool { return w.doubts.late && w.holdings.text.ran }
+
 // triggers is what an attempt knows of its deferred triggers.
 type triggers struct {
 	defersNotices bool // one may raise a notice
@@ -35,7 +38,7 @@ func (s *Session) fireDeferred() {
 		s.wrap(forTriggers) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, closing)
-	if !w.doubts.late || !w.holdings.text.ran {
+	if !w.defersText() {
 		s.run(sqlFireDeferred, closing)
 		return
 	}

@@ -78,6 +78,10 @@ func (s *Session) sendAtRequestEnd() bool {
 // sendAtCommit sends the marker, the end of the transaction and the epilogue. st is as for commit.
 func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	w := s.w
+	watched := commits && w.defersText() && !w.own.has(firedDeferred)
+	if watched {
+		s.watchStatements()
+	}
 	switch w.closedBy = st; {
 	case marked:
 		s.mark()
@@ -96,6 +100,9 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 			s.secureCommit()
 		}
 		s.closeBlock(sqlCommit)
+	}
+	if watched {
+		s.backend.doubtStatements()
 	}
 	s.send(syncMessage, closing).reads = transactionOver
 	s.sendEpilogue()
