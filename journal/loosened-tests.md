@@ -208,3 +208,16 @@ Judged by a reviewer of the tests, a model, from reading alone.
 | `fates_test.go` declares more fields as safely lost or derived | As strict | All are new fields, and `doubts.starts` is now kept. A new worker does restart the wait of later pipelined requests, which the README says |
 | `stop_signal_dies_with_a_keeper` | Stricter | It adds a keeper that stands in |
 | `TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside` reads on the primary; the mutant `verdict.patch` has a new line of context | As strict | No check changed, nor the mutation |
+
+## The last fixes to session state
+
+Judged by a reviewer of the tests, a model, from reading.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `free_text_is_not_followed` accepts a refused `UNLISTEN` | Looser, within the rules | The open case demanded its effect. A clear error before any harm counts as a fix, and the other four forms still need the direct answer |
+| `trigger_state_lost_with_a_commits_reply`, `reset_then_savepoint_logs_a_value` | Stricter | They add forms, and the migration's session may not end |
+| `TestAPinnedSessionGetsAStartupValueBackWhateverFollowsTheReset` | Stricter | It keeps its 16 scripts and adds ten |
+| `reset_all_after_a_local_default`, `real_setting_through_a_wrapper` | As strict | Only their descriptions changed |
+| A script on wrappers compares `set_var(...) > ''` | As strict on the setting | Only that call's own result is no longer compared |
+| `fates_test.go` declares `late`, `spelt`, `madeDeferrable` and `putOffAt` | As strict | All are new fields |
