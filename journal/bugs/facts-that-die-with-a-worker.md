@@ -1,7 +1,7 @@
 # Why a backend ended dies with its worker
 
 Status: partly fixed
-Cases: `terminate_undone_by_a_quick_worker`, `failover_forgets_a_terminate` (open)
+Cases: `terminate_undone_by_a_quick_worker`, `failover_forgets_a_terminate` and `lone_read_of_its_pid_fails_after_a_terminate` (both open)
 
 **Found by** the developer of [a new worker's recovery](new-worker-has-fewer-facts.md), and shown by its tester, both models. A write whose backend was terminated directly runs again. The case fails on e453cbd too.
 
@@ -16,5 +16,7 @@ If another's has been counted in the last 13 s, the write gets 40001 in place of
 An agent of commit e453cbd does not count. As without a worker's death, a failover forgets a terminate.
 
 **Cost.** A query every 5 s on each server. If a worker dies within 18 s of any direct terminate in a database, or of the agent's start after one, its interrupted writes there get 40001.
+
+So does a lone read that only the primary can answer, such as one of `pg_backend_pid()`, as a tester, a model, showed. A checkpoint does not tell it from a write. No fix has been tried.
 
 **Test.** The case, in `test/known/fixed`. `TestWorkerDiesAtEveryMessage` in `test/commit` shows that the agent's own signals bar no second run.
