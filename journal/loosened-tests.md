@@ -221,3 +221,11 @@ Judged by a reviewer of the tests, a model, from reading.
 | `reset_all_after_a_local_default`, `real_setting_through_a_wrapper` | As strict | Only their descriptions changed |
 | A script on wrappers compares `set_var(...) > ''` | As strict on the setting | Only that call's own result is no longer compared |
 | `fates_test.go` declares `late`, `spelt`, `madeDeferrable` and `putOffAt` | As strict | All are new fields |
+
+## The stream tests' subscriber
+
+Judged by a reviewer of the tests, a model.
+
+| Change | Verdict | Why |
+|---|---|---|
+| 8425c1f: the subscriber in `test/streams` finishes its first synchronization before any fault, again | As strict on the answers; less is tested | No check, limit or load changed. The old form was wrong: a crash at the drop of the table's slot strands the table with any publisher. But its unforced timing found both bugs of that synchronization. Their cases force only those two moments, so no test lets a fault fall elsewhere in it |

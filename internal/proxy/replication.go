@@ -97,8 +97,8 @@ func greeting(server *login.Server) []byte {
 
 // copyBothWays takes turns, since only the dialogue's own script may use the client's connection.
 func (p *Proxy) copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
-	sender, table := newSenderReader(server), firstSync{awaitCopies: p.agents.AwaitSlotCopies}
 	down := make(chan []byte, 1) // nil is the end
+	sender, table := newSenderReader(server), firstSync{awaitCopies: p.agents.AwaitSlotCopies, server: server, replies: down}
 	go func() {
 		defer d.Wake()
 		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
@@ -124,7 +124,7 @@ func (p *Proxy) copyBothWays(ctx context.Context, d *netloop.Dialogue, client, s
 	for up := make([]byte, tunnelChunk); ; {
 		n, err := client.Read(up)
 		if err == nil {
-			if err := table.hold(ctx, commandIn(up[:n])); ctx.Err() != nil {
+			if open, err := table.hold(ctx, commandIn(up[:n])); !open {
 				return
 			} else if err != nil {
 				p.log.Warn("a failover may strand a subscriber's first synchronization of a table", "error", err)
