@@ -332,7 +332,9 @@ func (l *loader) foreignKey(r row) {
 		from := l.action(parent, a)
 		switch r.text(2 + i) {
 		case "c":
-			l.link(from, l.action(child, a))
+			if l.link(from, l.action(child, a)); child == parent {
+				l.link(from, cascadesWithin)
+			}
 		case "d":
 			l.link(from, l.action(child, actDefaults))
 			fallthrough

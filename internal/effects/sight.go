@@ -19,6 +19,8 @@ type sight struct {
 	qualifiers map[string]bool // the schemas ahead of a name; a hole stands for all
 	met        map[nodeID]bool // the databaseImplied nodes of the types that it has values of
 	blind      bool            // any schema may be on the path
+	fetches    bool            // code may take values of any type from a cursor
+	asOwner    bool            // see runsAsOwner
 
 	roles map[uint32]bool     // see mayBecome
 	users map[string][]uint32 // of each schema
@@ -136,6 +138,7 @@ func (a *Analyzer) inSight(broad *Query, s scanner, hurried bool) (_ *Query, ord
 			return nil, nil
 		}
 		v.follow(q.Statements, s, &reads)
+		c.followCode(q.Statements)
 		switch {
 		case pass == mostPasses, len(v.hidden)+len(v.unused) == 0:
 			q.Statements = nil
@@ -201,7 +204,9 @@ func (c *catalog) mayName(schema string) bool {
 }
 
 func (c *catalog) mayRun(p part) bool {
-	return c.sight.met[p.Type] || c.sight.spells(p.Schema) && c.mayUse(p.Schema)
+	v := c.sight
+	unmet := v.fetches || v.words[OwnTemporary] // the catalog lacks the columns of cursors, and of tables that are temporary or new
+	return v.met[p.Type] || p.Type != 0 && unmet || v.spells(p.Schema) && c.mayUse(p.Schema)
 }
 
 // qualify notes a name that stands ahead of another.
@@ -271,6 +276,25 @@ func (v *sight) follow(statements []Statement, s scanner, reads *[]int) {
 	}
 }
 
+// runsAsOwner notes that a table's owner, who is not known, may take the session's place.
+func (v *sight) runsAsOwner() {
+	if v != nil {
+		v.asOwner = true
+	}
+}
+
+// followCode takes in what the code of a text's statements may find, beyond what their session does.
+func (c *catalog) followCode(statements []Statement) {
+	v := c.sight
+	for i := range statements {
+		st := &statements[i]
+		if v.fetches = v.fetches || st.RunsCode && st.Fetches; st.RunsCode && v.asOwner {
+			c.mayBecome(0)
+			v.spell(strings.Join(c.RoleSchemas, " "))
+		}
+	}
+}
+
 // enter takes a node that a statement sets off. A foreign key's action and a refresh run as the table's owner, whom $user then stands for.
 func (c *catalog) enter(n *node) {
 	v, u := c.sight, c.unit(n.ID)
@@ -281,6 +305,11 @@ func (c *catalog) enter(n *node) {
 		c.mayBecome(0)
 		if _, ofRole := slices.BinarySearch(c.RoleSchemas, u.Schema); ofRole {
 			v.spell(u.Schema)
+		}
+		if slot == actRefresh || slices.ContainsFunc(n.Uses, func(id nodeID) bool {
+			return id == cascadesWithin || id.kind() == ofRelation && (id.slot() == actUpdate || id.slot() == actDelete)
+		}) {
+			v.runsAsOwner()
 		}
 	}
 	if n.ID.kind() != ofFunction || u.node(u.ID) == nil {

@@ -338,6 +338,7 @@ func (w *walker) definition(tree *pg.Node) {
 		if n.IndexStmt.Concurrent {
 			w.Flags |= commits
 		}
+		w.catalog.sight.runsAsOwner()
 		w.use(w.catalog.Always)
 		uses := len(w.Uses)
 		w.visitAll(n.IndexStmt.IndexParams)

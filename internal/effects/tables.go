@@ -54,6 +54,7 @@ var (
 	readsStatistics   = databaseUnit.at(13)
 	hidesText         = databaseUnit.at(14)
 	readsQueryText    = databaseUnit.at(15)
+	cascadesWithin    = databaseUnit.at(16)
 )
 
 // policyOf returns the node for the policies that apply to an action.

@@ -151,7 +151,9 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 	if read.name = bind.String(); parse != nil {
 		body := wire.Body(parse)
 		if len(body.String())+len(read.name) == 0 {
-			read.query = s.quick(body.String())
+			text := body.String()
+			s.noteParameterTypes(body.Rest)
+			read.query = s.quick(text)
 		}
 	} else if st := s.statements.Get(read.name); len(read.name) > 0 && st != nil && !st.SQL && st.Shape != 0 && s.stillHolds(st) {
 		read.st, read.query = st, st.Query

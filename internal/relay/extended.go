@@ -64,6 +64,7 @@ func (s *Session) parse(msg []byte) {
 		}
 		return
 	}
+	s.noteParameterTypes(body.Rest)
 	q := s.analyze(text)
 	if q == nil {
 		return

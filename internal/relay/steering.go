@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 
 	"holdfast/internal/effects"
@@ -14,6 +16,15 @@ import (
 type steering struct {
 	spelt    string // see effects.Analyzer.Along
 	anywhere bool
+	typed    bool // see noteParameterTypes
+}
+
+// noteParameterTypes takes the count and OIDs that a Parse gives. No search path is needed to find a type by its OID.
+func (s *Session) noteParameterTypes(types []byte) {
+	const firstUserOID = 16384
+	for oids := types[min(2, len(types)):]; len(oids) >= 4; oids = oids[4:] {
+		s.w.typed = s.w.typed || binary.BigEndian.Uint32(oids) >= firstUserOID
+	}
 }
 
 // noteSteering follows statements that are being executed. inSight says that they are of the text that is running.
@@ -52,7 +63,7 @@ func (s *Session) noteSteering(stmts []effects.Statement, bind []byte, inSight b
 // sight returns the words by which the session's next statement is analysed. One that keeps its backend anyway has none.
 func (s *Session) sight() string {
 	w, db := s.w, s.class.db
-	if s.pin == session.Unnamed || w.opaque || w.blind {
+	if s.pin == session.Unnamed || w.opaque || w.blind || w.typed {
 		return ""
 	}
 	login, known := s.class.loginValue("search_path")
@@ -64,6 +75,8 @@ func (s *Session) sight() string {
 	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, s.class.logins.latest.Renamed, login, s.searchPath(), w.spelt}
 	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) {
 		words = append(words[:1], effects.Anywhere)
+	} else if w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }) || slices.ContainsFunc(identity[:], s.settings.Has) {
+		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
 	}
 	for _, name := range identity {
 		own, _ := s.settings.Get(name)
@@ -94,5 +107,6 @@ func (s *Session) steeredFrom(q *effects.Query) bool { return q.Narrowed() && !q
 // stillHolds reports whether a prepared statement's Query is the one to go by.
 func (s *Session) stillHolds(st *session.Statement) bool {
 	const cheap = 16 << 10
+	s.noteParameterTypes(st.Types)
 	return st.Analyzer == s.class.db.analyzer && !s.steeredFrom(st.Query) && (!st.Query.Crowded || len(st.Written()) > cheap || s.quick(st.Written()) == st.Query)
 }

@@ -86,6 +86,7 @@ func (v *surveyor) batch() bool {
 			return true
 		case wire.Parse:
 			name, text := body.String(), body.String()
+			s.noteParameterTypes(body.Rest)
 			q := s.analyze(text)
 			if q == nil {
 				return false
