@@ -229,3 +229,15 @@ Judged by a reviewer of the tests, a model.
 | Change | Verdict | Why |
 |---|---|---|
 | 8425c1f: the subscriber in `test/streams` finishes its first synchronization before any fault, again | As strict on the answers; less is tested | No check, limit or load changed. The old form was wrong: a crash at the drop of the table's slot strands the table with any publisher. But its unforced timing found both bugs of that synchronization. Their cases force only those two moments, so no test lets a fault fall elsewhere in it |
+
+## The fixes to the analysis and to commits
+
+Judged by a reviewer of the tests, a model.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `audit_trigger_stores_another_query` now sends one Query with a `COMMIT` | As strict on what is left | Its two old forms are in `test/commit/querytext_test.go`. A `lastval` of an earlier transaction is in the README, and in no case |
+| `cast_changed_without_the_trigger`, `commits_omits_a_pipelined_write`, `commits_omits_a_write_behind_vacuum` | Stricter | They keep the old form and its check, and add others |
+| `slow_commit_outlives_its_08007` | Stricter | It demands 08007, the end of each backend and no row, for three forms. It allows 30 s for the end, where the old one freed the lock at once |
+| `alter_system_outwaits_its_permit` | Stricter | It now requires that direct statements are barred |
+| Three cases moved to the fixed ones with only their text changed, and `fates_test.go` has new fields | As strict | No check changed |

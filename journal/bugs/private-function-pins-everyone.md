@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`; fixed: `private_function_pins_everyone`
+Cases: `open_schema_pins_a_computed_path`, `changed_role_finds_a_namesake`; fixed: `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
@@ -24,6 +24,16 @@ The agent sends each function's schema, and who may use each schema.
 
 **Left.** A session is still pinned if it may use the schema and its code computes the path, the role or a schema's name. The value exists only as the code runs, and `SET LOCAL` can take it back before anything could read it.
 A name that is computed still stands for its tables in all schemas, and a namesake of `now` or `nextval` can still cost a replay its generated values. Only a superuser can make an operator class, or a cast between built-in types, and those count for everybody.
-A foreign key's action runs as its table's owner, whose schema counts only if the table is in it.
+
+**It left out too much,** as a tester found, a model. The object ran, the session was not pinned, and a failover lost its state in silence. These now count as they did before, so a stranger's object can pin them again:
+
+| The session reached it by | What counts now |
+|---|---|
+| A foreign key's action, or on PostgreSQL 15 a refresh or a new index, which run as the table's owner | Every schema that is named for a role, if code runs |
+| A cast of a value from a new or temporary table, or from a cursor that code fetches from | Every cast |
+| A parameter's type, which a Parse gives by OID | Everything |
+| A role that it had taken on, and that was then revoked | Its path, whatever its rights |
+
+One form is open: the role is renamed while it is in use, or was computed and is then revoked. Only reading the role back ahead of each statement would show that, which was not tried.
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.
