@@ -30,7 +30,7 @@ var holdingRules = []mutation{
 	{"relay/lifesigns.go", " && l.backlog < leastBuffered", "", byHolders + "so_is_one_whose"},
 	{"control/pgservices/placeholder.go", "return d.passed[exclusive] == pid, nil", "return true, nil", byTapped + "unless"},
 	{"control/pgservices/placeholder.go", "err != nil || !first", "err != nil", byTapped + "a_direct_connection"},
-	{"control/pgservices/placeholder.go", "RowsAffected() == 0", "RowsAffected() < 0", "./internal/control/pgservices TestALockTakenOnAPrimary"},
+	{"control/pgservices/placeholder.go", "results[1].CommandTag.RowsAffected() == 0", "results[1].CommandTag.RowsAffected() < 0", "./internal/control/pgservices TestALockTakenOnAPrimary"},
 	{"control/pgservices/rivals.go", "for _, xid := range writer.XIDs {", "for _, xid := range writer.XIDs[:1] {", byRivals + "it_changes_a_row"},
 	{"control/pgservices/rivals.go", "or locktype = 'advisory' and", "or false and", byRivals + "it_has_had_an"},
 	{"relay/locks.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
