@@ -109,7 +109,8 @@ func (r *restoration) mayOvertake(st *effects.Statement, onlyParsed bool) bool {
 		return get.Computed || get.Param != 0 || !effects.IsASCII(get.Name) || slices.ContainsFunc(r.putOff, func(v startupValue) bool { return v.name == get.Name })
 	}
 	switch {
-	case st.Kind == effects.Savepoint, st.Kind == effects.Release, st.Kind == effects.RollbackTo:
+	case st.Kind == effects.Savepoint, st.Kind == effects.Release, st.Kind == effects.RollbackTo,
+		st.Kind == effects.Listen, st.Kind == effects.Unlisten, st.Kind == effects.Begin, st.Kind == effects.StartTransaction:
 		return true
 	case st.IsFetch:
 		return !r.queried // so its cursor is a held one, whose query has run

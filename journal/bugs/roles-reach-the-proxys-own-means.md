@@ -9,7 +9,8 @@ Cases: `prepared_guard_ends_a_session`, `reset_then_savepoint_logs_a_value` (fix
 |---|---|---|
 | `prepared_guard_ends_a_session` | A guard is an advisory lock, and [a prepared transaction that holds one cannot be ended](prepared-guard-stops-commits.md). Without prepared transactions a role can delay commits by about a second each time | A lock that needs a privilege |
 
-**The secret is fixed.** Only `SET` can put a value back without taking the snapshot, and it has no parameters, so the server's log showed it. The value now waits for the block's first query or its end, and goes as a parameter. Savepoints, `FETCH`, `LOCK`, `NOTIFY` and any `SET` may pass it, and a rollback to such a savepoint makes it due again.
+**The secret is fixed.** Only `SET` can put a value back without taking the snapshot, and it has no parameters, so the server's log showed it. The value now waits for the block's first query or its end, and goes as a parameter. Savepoints, `FETCH`, `LOCK`, `NOTIFY`, `LISTEN`, `UNLISTEN`, `BEGIN` and any `SET` may pass it, and a rollback to such a savepoint makes it due again.
+At first `LISTEN`, `UNLISTEN` and `BEGIN` could not, so their block got 40001. Seed 262 of `TestPromisesHoldForEveryKindOfTraffic` found that.
 A `SHOW` of it cannot wait. The query then comes early, and a block that could tell gets 40001. A module's own settings still go by `SET`.
 `TestAPinnedSessionGetsAStartupValueBackWhateverFollowsTheReset` in `test/protocol` checks that no order of statements sees it missing.
 

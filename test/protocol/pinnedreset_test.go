@@ -41,6 +41,8 @@ func TestAPinnedSessionGetsAStartupValueBackWhateverFollowsTheReset(t *testing.T
 			"reset app.key; set local app.key = third; set local app.key to default; " + get:                      "sesame",
 			"set local app.key to default; set local app.key = third; " + get:                                     "third",
 			"reset app.key; set app.key from current; commit; " + get:                                             "sesame",
+			"reset all; unlisten *; set transaction isolation level serializable; " + get:                         "sesame",
+			"reset all; begin isolation level repeatable read; " + get:                                            "sesame",
 			"reset app.key; rollback; " + get:                                                                     "other",
 			"reset app.key; lock missing; commit; " + get:                                                         "other",
 			"savepoint s; reset app.key; rollback to s; " + get:                                                   "other",
