@@ -241,3 +241,16 @@ Judged by a reviewer of the tests, a model.
 | `slow_commit_outlives_its_08007` | Stricter | It demands 08007, the end of each backend and no row, for three forms. It allows 30 s for the end, where the old one freed the lock at once |
 | `alter_system_outwaits_its_permit` | Stricter | It now requires that direct statements are barred |
 | Three cases moved to the fixed ones with only their text changed, and `fates_test.go` has new fields | As strict | No check changed |
+
+## The fixes for holders, listeners and waits
+
+Judged by a reviewer of the tests, a model.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `busy_lock_holder_at_a_postmasters_death` looks only at how a connection ends | Looser | It forces the cause, but has no proxy, holder or failover. So nothing in CI shows that such a holder goes on. The old form has time limits that overloaded cores miss |
+| `nologin_ends_idle_session` has other roles crowd the backend out | Stricter | Its check is the same, and it now requires that the role's last backend has closed |
+| `stalled_log_file_hangs_errors` calls `own_agent_disk` | As strict | That function has the same steps |
+| `absent_agent_drops_archive_backlog` waits for the slot's user before it freezes the agent | As strict on the slot; less is tested | The limit and the check are the same, and it adds one. An agent that stops before it has started that user is no longer covered |
+| The mutant of `placeholder.go` names `results[1]` | As strict | It is the same change to the same line, which the shorter text no longer named alone |
+| `TestTheDrillsHoldersAndListenersGoOn` is new | Weak | It excuses one failover in four, and any at which other work waited 250 ms. But a claim that fails can itself cause that wait, as it did at a database's connection limit |

@@ -1,7 +1,7 @@
 # Pipelined requests each waited 10 s for a primary
 
 Status: partly fixed
-Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (open)
+Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (open), `request_behind_a_backlog_refused_early` (open)
 
 **Found by** the tester of the core, a model. With no primary, three requests that were sent together got 57P03 after 9.5, 19 and 28.5 s. Commit e453cbd does the same.
 
@@ -12,7 +12,8 @@ Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (op
 Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool. A new worker counts the later requests' waits from its own start.
 
 **A long pipeline** still waited anew for each 256 KiB, as `long_pipeline_waits_in_turn` of a later tester, a model, showed. The session stops reading there, and dated the rest by when it read it.
-In an outage it now dates all input by when it stopped, until the socket is empty. So a request that joins such a backlog can be refused early. That takes a system call for each of those reads.
+In an outage it now dates all input by when it stopped, until the socket is empty. That takes a system call for each of those reads.
+So a request that joins such a backlog is refused early, as the tester of this fix, a model, showed: after 4.5 s in 20 of 20 runs. No fix was tried. It would have to sample the length of the socket's queue.
 
 **A short break** in an outage gave a request whose turn came then a whole new limit, as that tester's `pipelined_request_forgets_an_earlier_outage` showed. It now takes over the outage that those ahead of it have waited out since it came, unless that ended over 3 s ago.
 
