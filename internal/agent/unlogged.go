@@ -26,7 +26,7 @@ func (a *Agent) spareUnlogged(ctx context.Context, patience time.Duration) error
 		if found, err := m.UnloggedData(ctx, database); err != nil {
 			return fmt.Errorf("unlogged tables, which a switchover empties, could not be read (%w); try again, or %s", err, allowEmptying)
 		} else if found != "" {
-			return fmt.Errorf("%w, %s; make it LOGGED, or %s", errUnloggedData, found, allowEmptying)
+			return fmt.Errorf("%w, %s; finish any prepared transaction that has changed it, make it LOGGED if it is not, or %s", errUnloggedData, found, allowEmptying)
 		}
 	}
 	return nil

@@ -70,13 +70,19 @@ func CheckHBA(binDir, runAs, dataDir string, rules []string) error {
 	return errors.Join(faults...)
 }
 
-// withoutFiles returns the text of the rules, with an empty line for each that names a file.
+// withoutFiles returns the text of the rules, with empty lines for each that names a file. A backslash continues a rule on the next line.
 func withoutFiles(rules []string) (text string) {
-	for _, rule := range rules {
-		if !namesFile.MatchString(rule) {
-			text += rule
+	written, joined := "", ""
+	lines := strings.Split(strings.Join(rules, "\n"), "\n")
+	for i, line := range lines {
+		start, continues := strings.CutSuffix(strings.TrimRight(line, "\r"), `\`)
+		if written, joined = written+line+"\n", joined+start; continues && i < len(lines)-1 {
+			continue
 		}
-		text += "\n"
+		if namesFile.MatchString(joined) {
+			written = strings.Repeat("\n", strings.Count(written, "\n"))
+		}
+		text, written, joined = text+written, "", ""
 	}
 	return text
 }
