@@ -20,6 +20,7 @@ const (
 	runsSQL       // its first argument is a query
 	runsSecondSQL // its second and last argument is a query
 	runsAllSQL    // its first two arguments are queries
+	readsTables   // it reads relations that are only named when it runs
 )
 
 var argumentsMatter = map[string]role{
@@ -39,6 +40,10 @@ var argumentsMatter = map[string]role{
 	"crosstab2":                  runsSQL,
 	"crosstab3":                  runsSQL,
 	"crosstab4":                  runsSQL,
+
+	"table_to_xml": readsTables, "table_to_xml_and_xmlschema": readsTables,
+	"schema_to_xml": readsTables, "schema_to_xml_and_xmlschema": readsTables,
+	"database_to_xml": readsTables, "database_to_xml_and_xmlschema": readsTables,
 }
 
 // arguments gives the arguments of a call when asked, so that the cache learns
@@ -250,6 +255,8 @@ func (w *walker) callWith(name string, args arguments) {
 		}
 	case runsSQL:
 		w.dynamic(args.at(0))
+	case readsTables:
+		w.dynamic(constantArgument("select * from " + hole))
 	case runsSecondSQL:
 		if len(args) != 3 {
 			w.dynamic(args.at(1))

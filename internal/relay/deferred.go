@@ -23,6 +23,12 @@ func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque
 // defersText reports whether those may splice free text, which can change the session's statements.
 func (w *work) defersText() bool { return w.doubts.late && w.holdings.text.ran }
 
+// firesText reports whether st is a SET CONSTRAINTS, which may run those at once.
+func (w *work) firesText(st *effects.Statement) bool {
+	const constraints = effects.Writes | effects.NeedsBlock
+	return st.IsSet && st.Flags&constraints == constraints && w.defersText()
+}
+
 // triggers is what an attempt knows of its deferred triggers.
 type triggers struct {
 	defersNotices bool // one may raise a notice

@@ -83,7 +83,7 @@ var fates = []struct {
 			snapshotTaken borrower unreported toRevise rewritten shift;
 		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early putOff putOffAt used fetchedEarly;
 		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh behindLeaver refreshSince partSince refreshAfterLoss;
-		steering: spelt anywhere typed; introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
+		steering: spelt anywhere becomes resets typed; introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;

@@ -42,13 +42,13 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
 	var spelt effects.Traits
 	var texts [][]byte
-	fetches := false // from a cursor whose query may have some
+	fetches := false // from a cursor whose query may have some, or fires triggers that may
 	for i := range stmts {
 		st, own := &stmts[i], [][]byte(nil)
 		if body := s.executes(st); body != nil && body[0].Splices {
 			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
 		}
-		if fetches = fetches || st.Fetches && s.w.holdings.text.ran; !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
+		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
 			continue
 		}
 		if c := &s.w.script; c.active && c.msg[0] == wire.Query {

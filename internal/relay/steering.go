@@ -16,6 +16,8 @@ import (
 type steering struct {
 	spelt    string // see effects.Analyzer.Along
 	anywhere bool
+	becomes  bool // it may have taken on a role
+	resets   bool // the path may be the login's again
 	typed    bool // see noteParameterTypes
 }
 
@@ -48,8 +50,11 @@ func (s *Session) noteSteering(stmts []effects.Statement, bind []byte, inSight b
 		if words == "" {
 			words = " " + effects.Spelling(w.running(), s.told.Lexing)
 		}
+		w.resets = w.resets || st.Flags&effects.ResetsAll != 0
 		for _, set := range st.Sets {
-			if name, _ := s.settingName(set, bind); set.ValueParam != 0 && len(bind) > 0 && effects.Steers(name) {
+			w.resets = w.resets || set.Reset || set.Resets
+			name, _ := s.settingName(set, bind)
+			if w.becomes = w.becomes || slices.Contains(identity[:], name) && !set.Reset; set.ValueParam != 0 && len(bind) > 0 && effects.Steers(name) {
 				value, _ := boundValue(bind, set.ValueParam)
 				words += " " + string(value)
 			}
@@ -73,10 +78,12 @@ func (s *Session) sight() string {
 		login, known = db.analyzer.ServerPath(hash)
 	}
 	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, s.class.logins.latest.Renamed, login, s.searchPath(), w.spelt}
-	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) {
-		words = append(words[:1], effects.Anywhere)
-	} else if w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }) || slices.ContainsFunc(identity[:], s.settings.Has) {
+	otherRole := slices.ContainsFunc(identity[:], s.settings.Has)
+	if otherRole || w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
+	}
+	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) || (otherRole || w.becomes) && s.mayFollowUser(login) {
+		words = append(words[:1], effects.Anywhere)
 	}
 	for _, name := range identity {
 		own, _ := s.settings.Get(name)
@@ -87,6 +94,20 @@ func (s *Session) sight() string {
 		words = append(words, effects.OwnTemporary)
 	}
 	return strings.Join(words, " ")
+}
+
+// mayFollowUser reports whether the search path may have $user, which follows a role that is in use to any new name.
+func (s *Session) mayFollowUser(login string) bool {
+	w := s.w
+	paths := w.spelt
+	if own, has := s.settings.Get("search_path"); w.resets {
+		paths += login + own
+	} else if !w.delta.Touches(func(name string) bool { return name == "search_path" }) {
+		if paths += own; !has {
+			paths += login
+		}
+	}
+	return strings.Contains(strings.ToLower(paths), "$user")
 }
 
 // analyzer returns the database's, as the session's next statement finds its objects.

@@ -101,7 +101,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 			reach, s.w.holdings.text.unasked = usedSettings, true
 		}
 	}
-	if s.w.exposed != nil && (st.Splices || st.Fetches) {
+	if s.w.exposed != nil && (st.Splices || st.Fetches || s.w.firesText(st)) {
 		s.backend.doubtStatements()
 	}
 	if text := &s.w.holdings.text; text.ran && st.Fetches {

@@ -1,11 +1,17 @@
 # Code that `table_to_xml` or `ANALYZE` runs is not followed
 
-Status: open
-Cases: `table_to_xml_hides_a_views_code`
+Status: partly fixed
+Cases: `analyze_hides_an_indexs_code`; fixed: `table_to_xml_hides_a_views_code`
 
 **Found by** a tester of the analysis, a model. A view's function called `setseed`, and a session read the view by `table_to_xml` or `schema_to_xml`. After a failover it went on without its seed.
 So it did after an `ANALYZE` ran such a function of an index.
 
 **Cause.** Those have fixed effects, and lead to no table's code. The release e453cbd has the case too.
 
-**Not tried.** The functions could count as a read of a computed name, and `ANALYZE` as a check of its tables.
+**Fix** (`readsTables` in `effects/call.go`). `table_to_xml`, `schema_to_xml`, `database_to_xml` and their `_and_xmlschema` forms count as a read of a computed name.
+
+**Cost.** One view that is not understood pins each session that calls them, whichever table it names.
+
+**Not tried.** `ANALYZE` could count as a check of its tables.
+
+**Tests.** The cases.

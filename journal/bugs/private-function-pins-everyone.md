@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`, `changed_role_finds_a_namesake`; fixed: `private_function_pins_everyone`, `hidden_object_runs_unseen`
+Cases: `open_schema_pins_a_computed_path`; fixed: `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
@@ -33,7 +33,6 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 | A cast of a value from a new or temporary table, or from a cursor that code fetches from | Every cast |
 | A parameter's type, which a Parse gives by OID | Everything |
 | A role that it had taken on, and that was then revoked | Its path, whatever its rights |
-
-One form is open: the role is renamed while it is in use, or was computed and is then revoked. Only reading the role back ahead of each statement would show that, which was not tried.
+| Such a role that was then renamed | Every schema, if its path may have `$user` |
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.

@@ -1,6 +1,6 @@
 """Code and its session have the same prepared statements, as on a direct connection.
 
-Steps: a function or a trigger runs PREPARE from a cursor, at SET CONSTRAINTS, in the block that made the trigger, or just before it fails.
+Steps: a function or a trigger runs PREPARE from a cursor, in the block that made the trigger, or just before it fails.
 Another is given the text of an EXECUTE as a parameter, on a backend that the session has not used.
 Expected: each EXECUTE finds its statement.
 Today: it gets 26000.
@@ -14,7 +14,6 @@ from lib import ask, begin_write, case
 PREPARE = "'PREPARE p AS SELECT 7'"
 FORMS = {
     "cursor": ["BEGIN", f"DECLARE c CURSOR FOR SELECT run({PREPARE})", "FETCH c", "COMMIT"],
-    "SET CONSTRAINTS": ["BEGIN", f"INSERT INTO late VALUES ({PREPARE})", "SET CONSTRAINTS ALL IMMEDIATE", "COMMIT"],
     "new trigger": ["BEGIN", "CREATE TRIGGER fire AFTER INSERT ON plain FOR EACH ROW EXECUTE FUNCTION fire()",
                     f"INSERT INTO plain VALUES ({PREPARE})", "COMMIT"],
     "failure": ["BEGIN", "INSERT INTO texts VALUES ('PREPARE p AS SELECT 7; SELECT 1 / 0')", "SELECT run(text) FROM texts", "EXECUTE p", "ROLLBACK"],
@@ -22,10 +21,9 @@ FORMS = {
 
 
 def steps(db):
-    db.setup("CREATE TABLE late (text text); CREATE TABLE plain (text text); CREATE TABLE texts (text text)",
+    db.setup("CREATE TABLE plain (text text); CREATE TABLE texts (text text)",
              "CREATE FUNCTION run(text text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE text; RETURN 7; END $$",
-             "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.text; RETURN NULL; END $$",
-             "CREATE CONSTRAINT TRIGGER fire AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION fire()")
+             "CREATE FUNCTION fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.text; RETURN NULL; END $$")
     wrong = {}
     for form, statements in FORMS.items():
         session = db.connect()

@@ -2,8 +2,8 @@
 
 Steps: a view's function calls setseed. A session reads the view by table_to_xml, and the primary dies. With CONTROL=1 it selects from the view.
 Expected: random() follows the seed, or the session gets an error.
-Today: it goes on without its seed. schema_to_xml does the same, and so does an index's function that ANALYZE runs.
-Cause: those have fixed effects, and lead to no table's code (internal/effects/builtins.go, and maintenance in statement.go).
+Before the fix: it went on without its seed.
+Cause: the function had fixed effects, and led to no table's code (internal/effects/call.go).
 """
 
 import os

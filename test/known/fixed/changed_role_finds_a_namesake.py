@@ -3,8 +3,8 @@
 Steps: in the schema lodger, a namesake of f() calls setseed. A block takes on a role, which is then renamed to lodger, so that
 $user leads there. It calls f(), and the primary dies. With CONTROL=1 the role is renamed first.
 Expected: random() follows the seed, or the session gets an error.
-Today: it goes on without its seed. So it may if its code has computed a role, and its membership is then revoked.
-Cause: the analysis goes by the name that the session gave, and by the roles that it may now become (internal/relay/steering.go).
+Before the fix: it went on without its seed.
+Cause: the analysis went by the name that the session gave (internal/relay/steering.go).
 """
 
 import os
