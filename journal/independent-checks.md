@@ -1,6 +1,6 @@
 # Checks by testers who wrote none of the code
 
-The testers are models. All of this is of commit a174877, but for [the last section](#commit-876e990-and-its-fixes).
+The testers are models. All of this is of commit a174877, but for the sections from [commit 876e990](#commit-876e990-and-its-fixes) on.
 
 ## Records of clients
 
@@ -74,3 +74,38 @@ Of the owner's 267 cases, 260 passed on 089f853, and one more once its driver wa
 
 [The fixes' cost](../docs/performance.md#against-the-last-release) was measured twice. On a174877 the primary's CPU for each transaction was 0.94 to 1.28 times e453cbd's, the most for `oltp_read_write`.
 The longest wait under 40,000 sessions was then 165 ms (146-183) against 141 (131-144). No change since was meant to make it cheaper.
+
+## Commit 92502c0
+
+A third tester of the core added free text, kept cursors, pipelines and two-phase commits to the checker, and ran it on seven cores, which were 14% to 35% idle.
+
+| Nodes | PostgreSQL | Runs | Faults | Failovers | Acknowledged writes | Violations |
+|---|---|---|---|---|---|---|
+| 3 | 18 | 3 | 133 | 85 | 365,200 | 484 |
+| 7, in zones | 15 | 2 | 83 | 59 | 144,315 | 15 |
+| 7, in zones | 18 | 1 | 27 | 21 | 42,074 | 0 |
+| 3, with only sessions that are compared with a plain server | 18, and one on 15 | 4 | 85 | 37 | Not counted | 65 |
+
+No acknowledged write was lost or doubled.
+
+| Violations | Cause |
+|---|---|
+| 4 uses of another session's prepared statement | Two new bugs. Three uses were traced |
+| 5 kept cursors gone after a rollback, and 5 batches that differed after `LISTEN` | Two new bugs |
+| 15 requests took over 10 s | [Pipelines](bugs/pipelined-requests-wait-in-turn.md), or [a worker's death](bugs/new-worker-has-fewer-facts.md). Two new bugs and a known one. Five of them, of at most 10.3 s, only ran behind a request that had used up the limit |
+| 3 took 4 to 14 ms too long | Probably starvation: the checker ran 103 ms late |
+| 1 lone read got 40001 | `lone_read_of_its_pid_fails_after_a_terminate`, which was new |
+| 5 lost cancels, 2 of 25006, and 1 listener's commit that was answered before its 08006 | Known issues, and for the last a worker's death |
+| 523 others | Mistakes of the checker's, corrected since. In 468 it dated a two-phase commit by its `PREPARE` |
+
+Its self-test with a lying proxy gave no verdict, and was not repeated.
+
+Another tester reviewed the checker's new exemptions. None touches a check of stored rows or stale reads, but these are wider than the manual:
+
+- A session starts afresh after it has read `pg_cursors` late, though its cursors must now outlast a rollback. In 16,021 transactions on a5cedc8 without that exemption, none was lost.
+- The errors for an unset setting and an early snapshot are only noted, whether or not the manual's conditions hold.
+- A write's 40001 at a worker's death is allowed for 18 s after a terminate in any database, which is up to two fifths of a run.
+- The repeated 57P03 is allowed for any statement after an unnamed Parse.
+
+That run, with 26 faults, had 8 violations. Four showed [a new bug](bugs/promotion-counts-as-a-terminate.md), and one 08007 is [unexplained](open-leads.md).
+Two were the documented 08006 for a lock's unknown count, and in one a listener's own `NOTIFY` was acknowledged across a worker's death without its notification.

@@ -4,6 +4,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 
 | Seen | How often | What is known |
 |---|---|---|
+| A prepared call of a function that splices free text got 08007 with no fault, 4 s after a switchover | Once in 16,021 transactions of random sessions, on a5cedc8 | Neither the server nor an agent logged an end of its backend, so the proxy probably gave it up. 534 such calls beside DDL did not repeat it |
 | 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
 | In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
