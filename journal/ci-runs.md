@@ -24,7 +24,18 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 7 | 876e990 | `TestPgxSuiteAgreesWithADirectRun/pg15`, for pgx's `TestConnCopyFromConnectionTerminated` | The test: [its neighbours had spent the allowance of replaced backends](bugs/pgx-timers-beside-their-neighbours.md), so a temporary table took over 500 ms | pgx's six timed tests are judged by a run of their own |
 | 8 | 5b36681 | `TestWhatOnlyTheServerCanTell` | The test: it wanted a role's name without the quotes that its client prints | f9d920c |
 | 8 | 5b36681 | "reads with another's feature" of `TestTheAppMixCatchesAnotherSessionsState` | The test: five sessions are given a feature, which half of them have anyway, and under 2% of reads show it. Most runs found 3 or 4 violations, and this one none | They are given all five features. Eight runs beside load found 14 to 22 |
-| 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | [The crash came in a table's first synchronization](bugs/failover-strands-a-first-sync.md), whose slot the new primary lacked. All else passed, in 29 minutes | None |
+| 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | [The crash came in a table's first synchronization](bugs/failover-strands-a-first-sync.md), whose slot the new primary lacked. All else passed, in 29 minutes | f7ab484 holds the end of a first copy until the standbys have its slot, and since 8425c1f the test's faults begin after it |
+| 12 | 3af42a2 | `TestTwoThousandSessionsRideThroughACrash`, all ten of `TestPromisesHoldUnderFaults`, and `TestPromisesHoldWithAProductionServersSettings` | Clients waited 2.2 s in the first, and never worked off their backlog in the others. Other work kept the load at 130 to 260 on the run's 25 cores. P1 to P7 held in all 14 drills | None |
+
+Run 11, of 92502c0, passed in 35 minutes.
+
+Run 12 was stopped after its fault tests, pgx's suite and Patroni's drill. The packages were then run one by one, which found three failures that a whole run would have had:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestWhatATransactionCosts` | The product: since d1f781f each block asked the agent about the catalog, though the event trigger was on | 264dca1 |
+| Seed 262 of `TestPromisesHoldForEveryKindOfTraffic` | The product: [`UNLISTEN` after a `RESET` took the block's snapshot](bugs/roles-reach-the-proxys-own-means.md) | a5cedc8 |
+| `TestEachRuleForHoldingsHasItsMutant` | The test: the text that a mutant replaces now stood twice in its file | It names the whole expression, with the same mutation |
 
 Run 9, of ba5f865, had the machine to itself from its fault tests on, and passed in 30 minutes. Of the 47 open cases, all but `nologin_ends_idle_session` showed their bug. Nothing had been done to fix that one, so it stays open.
 
