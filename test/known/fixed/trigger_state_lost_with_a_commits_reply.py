@@ -40,6 +40,8 @@ def steps(db):
         wait_for(lambda: value(server, f"SELECT count(*) {WAITING}"), "the commit did not wait")
         if not os.environ.get("CONTROL"):
             server.execute(f"SELECT pg_terminate_backend(pid) {WAITING}")
+            # A wait that the standbys ended first would give the reply, and then FATAL 57P01, as on a direct connection.
+            wait_for(lambda: not value(server, f"SELECT count(*) {WAITING}"), "the commit still waits")
         db.thaw(senders)
         need(commit.result() == "COMMIT", commit.result())
         got = ask(session, look)
