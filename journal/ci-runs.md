@@ -96,3 +96,5 @@ Computed SQL is replayed only if nothing has committed since, and autovacuum's `
 The test now runs without autovacuum, as `TestMoreIsReplayedIfNothingHasBeenCommittedSince` does, and passes with a pause of 70 s on both versions.
 
 With an `ANALYZE` of three catalogs ahead of `KillPrimary`, 30 other tests of `test/commit` and `test/protocol` passed, run for PostgreSQL 15 alone. Not tried: the random programs, the transcripts, the cuts at every message and the other packages.
+
+`trigger_state_lost_with_a_commits_reply` failed 2 of its first 20 runs beside load, with FATAL 57P01 after an acknowledged commit. It thawed the standbys without waiting for its terminate to end the commit's wait. With that wait it passed 60 of 60, and still fails on 92502c0.

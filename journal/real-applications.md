@@ -69,3 +69,12 @@ e453cbd and 92502c0 took turns on a 32-core machine, three runs each, with all t
 Miniflux's losses looked like a fault of the fixes. With only Miniflux and River on four idle cores, and 12 crashes a run, both builds rescued all: 238 and 242.
 So they were probably late replays, but why Miniflux's were the late ones is not known. A run of 92502c0 takes 10 to 25 s longer. In the short runs about half of that is in installing the programs.
 That is why three earlier runs of aae0f60 passed a limit of 170 s, which e453cbd kept by 3 to 16 s. In two of those three of e453cbd, MediaWiki met its own race and got 23505.
+
+The thirteen clients of `TestClientsWorkAcrossAFailover` ran four times on one cluster, with no fault, twice for each build. One Python client fails from its second round on, with either build.
+
+| Commit | Pinned at the gate | Backends opened | Replaced |
+|---|---|---|---|
+| e453cbd | 0 | 111 and 113 | 13 and 9 |
+| 2803f6e | 0 | 110 and 116 | 13 and 13 |
+
+Each round opens about 28 with either build, so that is no measure of a warm pool.
