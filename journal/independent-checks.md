@@ -109,3 +109,21 @@ Another tester reviewed the checker's new exemptions. None touches a check of st
 
 That run, with 26 faults, had 8 violations. Four showed [a new bug](bugs/promotion-counts-as-a-terminate.md), and one 08007 is [unexplained](open-leads.md).
 Two were the documented 08006 for a lock's unknown count, and in one a listener's own `NOTIFY` was acknowledged across a worker's death without its notification.
+
+## Commit 1a828d4, after the last fixes
+
+That reviewer repeated two of those runs side by side, with the same checker, faults and seeds. Each had seven cores, which were 20% to 23% idle, and the checker ran at most 178 ms late.
+
+| Nodes | PostgreSQL | Faults | Failovers | Transactions | Acknowledged writes | Violations | On 92502c0 |
+|---|---|---|---|---|---|---|---|
+| 3 | 18 | 60 | 38 | 290,062 | 160,238 | 5 | 10 |
+| 7, in zones | 15 | 46 | 33 | 151,130 | 91,769 | 0 | 9 |
+
+No acknowledged write was lost or doubled, no read was stale, and no 57P03 came early.
+
+| Violations | Cause |
+|---|---|
+| 2 lost cancels | Known issues. One went through a proxy that was cut off. The other's proxy lost its worker within 80 ms of getting it |
+| 1 of 25006 | The known `deferred_key_under_a_read_only_savepoint`, by its message and statements |
+| 1 of 08006, for free text in a session whose lock had outlasted a failover | [The manual](../docs/session-state.md) says so of a lock whose count is unknown, and the checker does not allow it |
+| 1 `ROLLBACK` of 14.7 s | The checker dated it by the pipeline before it. It was sent 9.5 s later, and took 5.2 s |
