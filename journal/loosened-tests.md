@@ -254,3 +254,4 @@ Judged by a reviewer of the tests, a model.
 | `absent_agent_drops_archive_backlog` waits for the slot's user before it freezes the agent | As strict on the slot; less is tested | The limit and the check are the same, and it adds one. An agent that stops before it has started that user is no longer covered |
 | The mutant of `placeholder.go` names `results[1]` | As strict | It is the same change to the same line, which the shorter text no longer named alone |
 | `TestTheDrillsHoldersAndListenersGoOn` is new | Weak | It excuses one failover in four, and any at which other work waited 250 ms. But a claim that fails can itself cause that wait, as it did at a database's connection limit |
+| `trigger_state_lost_with_a_commits_reply` thaws the senders only once the terminated commit has stopped waiting | As strict, by reading | No check changed, and every run now has the lost reply that it is about. Before, the standbys could answer first, so that the terminate met a later moment. That this caused its two failures in 20 is likely, and was not shown |
