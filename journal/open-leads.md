@@ -27,6 +27,14 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |
 | A setting's name that the server computes passes the limit of 1,024 bytes | Seen | Whether the proxy keeps it is unchecked |
 | `holdfast check` briefly reports a gap in the archive after `archive_mode` is turned on again, despite a new backup | Once | Nothing |
+| In a mixed fleet, a listener on a proxy of e453cbd was answered without its notification | Once, among five such fleets | A second try ended that listener, which is right. Whether a fleet of e453cbd alone does the same was not tried |
+| A role that was given at login, or a function's `SET search_path = "$user"`, may find objects that the analysis has left out, once the role is renamed | By reading | The fix of `changed_role_finds_a_namesake` covers only `SET ROLE` |
+| `LOAD` straight after `BEGIN` in a nested `DO`'s text is not recognized | By reading | Nothing |
+| After a worker's death, a custom setting that only the lost block had made reads NULL, where PostgreSQL gives an empty string | Seen | Nothing |
+| `holdfast check` passes a `shared_preload_libraries` that is not installed | Seen | The next start fails |
+| `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Nothing |
+| `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |
+| `scripts/demo` failed, as its clients never worked off their backlog. P1 to P7 held | Once, on 18 cores that ran about 20 other clusters | It passed minutes later, with those gone |
 
 Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
@@ -64,6 +72,7 @@ These were repeated on 876e990's product, up to 14 clusters at once on six cores
 
 All failures but one of the subscription's came in the busiest minutes, when clusters took up to 17 s to open. Starvation is likely, and not proven. The replay's new rows in `test/commit` were not repeated.
 On 87b49a5, the 26 cases that had joined `test/known/fixed` since 876e990 each passed 20 of 20 runs beside load. `reset_all_leaves_a_value_to_strangers` has had 16, and several new Go tests 10 or fewer.
+On a5cedc8, 18 more of the newest cases passed 20 of 20 beside load, eight passed six more runs, and the two new tests of `test/commit` passed 20 of 20. `TestTheDrillsHoldersAndListenersGoOn` has passed 10 of 10, and the two new steps of `TestAdvisoryLocksAcrossAFailover` have had five runs.
 Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three times with 110 runnable threads on four cores. `TestNoConsumerBeginsBeforeItsSlotIsJudged` failed once in 48, when Patroni demoted its primary, as a pause of etcd makes it do.
 
 ## From a line of work that was lost

@@ -78,3 +78,16 @@ The thirteen clients of `TestClientsWorkAcrossAFailover` ran four times on one c
 | 2803f6e | 0 | 110 and 116 | 13 and 13 |
 
 Each round opens about 28 with either build, so that is no measure of a warm pool.
+
+## Earlier comparisons with e453cbd
+
+With 32 idle cores and `--faults 10`, two builds took turns, three runs each, on all thirteen programs:
+
+| | Commit e453cbd | Commit c28db30 |
+|---|---|---|
+| Rescued | 555 of 555, 560 of 561, 541 of 542 | 557 of 558, 531 of 532, 542 of 542 |
+| Longest wait, s | 1.5, 1.6, 1.3 | 1.4, 1.8, 1.4 |
+
+All four that were not rescued were Gitea's, and got 40001. No audited write was wrong.
+
+In the same way, with `--faults 6`, 3, 0 and 1 transactions got 40001 on e453cbd, and 4, 1 and 0 on be8a3b6. Each replay's results had differed. The longest waits were 1.5, 1.4 and 1.7 s against 2.5, 1.7 and 1.7 s.
