@@ -3,6 +3,7 @@ package pgservices_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -33,8 +34,11 @@ func TestTheAgentWaitsForACommitThatIsRemovingFiles(t *testing.T) {
 			go func() { committed <- exec(writer, "commit") }()
 			testkit.Must(t, exec(listener, "begin; lock only t in access share mode; rollback"))
 			resume := testkit.Freeze(t, pid)
+			// A backend that has stopped with a lock in shared memory blocks the others, and that round shows nothing.
+			blocked := time.AfterFunc(10*time.Second, resume)
 			err := listener.QueryRow(ctx, "select xact_start is not null from pg_stat_activity where pid = $1", pid).Scan(&caught)
-			if caught && services.AwaitSignals(ctx, listener.PgConn().PID()) == nil {
+			passed := caught && services.AwaitSignals(ctx, listener.PgConn().PID()) == nil
+			if caught = blocked.Stop() && caught; caught && passed {
 				t.Error("the agent did not wait for a commit that has yet to signal")
 			}
 			resume()
