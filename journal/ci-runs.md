@@ -26,6 +26,7 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 8 | 5b36681 | "reads with another's feature" of `TestTheAppMixCatchesAnotherSessionsState` | The test: five sessions are given a feature, which half of them have anyway, and under 2% of reads show it. Most runs found 3 or 4 violations, and this one none | They are given all five features. Eight runs beside load found 14 to 22 |
 | 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | [The crash came in a table's first synchronization](bugs/failover-strands-a-first-sync.md), whose slot the new primary lacked. All else passed, in 29 minutes | f7ab484 holds the end of a first copy until the standbys have its slot, and since 8425c1f the test's faults begin after it |
 | 12 | 3af42a2 | `TestTwoThousandSessionsRideThroughACrash`, all ten of `TestPromisesHoldUnderFaults`, and `TestPromisesHoldWithAProductionServersSettings` | Clients waited 2.2 s in the first, and never worked off their backlog in the others. Other work kept the load at 130 to 260 on the run's 25 cores. P1 to P7 held in all 14 drills | None |
+| 13 | f053f57 | `TestTheAgentWaitsForACommitThatIsRemovingFiles/pg15` | The test: it stops a backend at an arbitrary moment, this time evidently with a spinlock held. Its own look then waited, until the server panicked over that lock | A round that takes 10 s thaws the backend, and does not count. It passed 20 runs beside load, though none forced the thaw. A reviewer, a model, found it as strict, and that it fails without the agent's wait |
 
 Run 11, of 92502c0, passed in 35 minutes.
 
