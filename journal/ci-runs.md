@@ -28,6 +28,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 12 | 3af42a2 | `TestTwoThousandSessionsRideThroughACrash`, all ten of `TestPromisesHoldUnderFaults`, and `TestPromisesHoldWithAProductionServersSettings` | Clients waited 2.2 s in the first, and never worked off their backlog in the others. Other work kept the load at 130 to 260 on the run's 25 cores. P1 to P7 held in all 14 drills | None |
 | 13 | f053f57 | `TestTheAgentWaitsForACommitThatIsRemovingFiles/pg15` | The test: it stops a backend at an arbitrary moment, this time evidently with a spinlock held. Its own look then waited, until the server panicked over that lock | A round that takes 10 s thaws the backend, and does not count. It passed 20 runs beside load, though none forced the thaw. A reviewer, a model, found it as strict, and that it fails without the agent's wait |
 
+Run 13 had the machine to itself, took 36 minutes, and passed all else. Each of the 54 open cases showed its bug. Since then only that test and Markdown have changed, with no further whole run.
+
 Run 11, of 92502c0, passed in 35 minutes.
 
 Run 12 was stopped after its fault tests, pgx's suite and Patroni's drill. The packages were then run one by one, which found three failures that a whole run would have had:

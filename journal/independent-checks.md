@@ -127,3 +127,11 @@ No acknowledged write was lost or doubled, no read was stale, and no 57P03 came 
 | 1 of 25006 | The known `deferred_key_under_a_read_only_savepoint`, by its message and statements |
 | 1 of 08006, for free text in a session whose lock had outlasted a failover | [The manual](../docs/session-state.md) says so of a lock whose count is unknown, and the checker does not allow it |
 | 1 `ROLLBACK` of 14.7 s | The checker dated it by the pipeline before it. It was sent 9.5 s later, and took 5.2 s |
+
+## The owner's cases on the product of 2803f6e
+
+Of 267, run 16 at a time, 261 passed. `currval_with_many_tenants` failed, as a known issue, and three lacked a program. Two reached no verdict, and passed afterwards on an idle machine:
+`migration_starves_others` passed its 120 s, where it takes 91 s by itself, and [the set-up of `old_disk_revives_primary` failed](open-leads.md).
+
+From a fresh clone `scripts/demo` passed on each engine, after [one failure on overloaded cores](open-leads.md). The Debian package's program ran the demo outside the checkout.
+A tester of the operator's tools, a model, upgraded five clusters of e453cbd under load to 92502c0, on both engines, with no loss or error in about 20,700 commits. Data of 3599dc4 opened whole in four runs of four. Neither was repeated in full on 2803f6e.

@@ -34,6 +34,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `holdfast check` passes a `shared_preload_libraries` that is not installed | Seen | The next start fails |
 | `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Nothing |
 | `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |
+| In the set-up of `old_disk_revives_primary`, the standbys did not take over in time: "the database system is not accepting connections" | Once, beside 15 other cases | Nothing. It then passed three times on an idle machine |
 | `scripts/demo` failed, as its clients never worked off their backlog. P1 to P7 held | Once, on 18 cores that ran about 20 other clusters | It passed minutes later, with those gone |
 
 Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
