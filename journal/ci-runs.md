@@ -27,8 +27,11 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 10 | 4a17588 | `TestTransactionsArriveWholeThroughFailovers` | [The crash came in a table's first synchronization](bugs/failover-strands-a-first-sync.md), whose slot the new primary lacked. All else passed, in 29 minutes | f7ab484 holds the end of a first copy until the standbys have its slot, and since 8425c1f the test's faults begin after it |
 | 12 | 3af42a2 | `TestTwoThousandSessionsRideThroughACrash`, all ten of `TestPromisesHoldUnderFaults`, and `TestPromisesHoldWithAProductionServersSettings` | Clients waited 2.2 s in the first, and never worked off their backlog in the others. Other work kept the load at 130 to 260 on the run's 25 cores. P1 to P7 held in all 14 drills | None |
 | 13 | f053f57 | `TestTheAgentWaitsForACommitThatIsRemovingFiles/pg15` | The test: it stops a backend at an arbitrary moment, this time evidently with a spinlock held. Its own look then waited, until the server panicked over that lock | A round that takes 10 s thaws the backend, and does not count. It passed 20 runs beside load, though none forced the thaw. A reviewer, a model, found it as strict, and that it fails without the agent's wait |
+| 14 | 8eb32a2 | `database_limit_starves_its_last_client`, in its direct control | The product: [the agent's visit to a new database took the last place](bugs/own-connections-take-a-limits-places.md) | It visits as a WAL sender |
 
-Run 13 had the machine to itself, took 36 minutes, and passed all else. Each of the 54 open cases showed its bug. Since then only that test and Markdown have changed, with no further whole run.
+Run 14 took 34 minutes, and passed all else.
+
+Run 13 had the machine to itself, took 36 minutes, and passed all else. Each of the 54 open cases showed its bug.
 
 Run 11, of 92502c0, passed in 35 minutes.
 

@@ -10,4 +10,11 @@ Status: open
 
 **Test.** `database_limit_starves_its_last_client`.
 
-**Open.** A proxy listens on a backend of its own, as a listener's role. A role whose clients all need a backend at once then lacks one (`listener_at_its_roles_limit`). No fix has been tried: a proxy has no role of its own to listen as.
+**A second form** failed that test's direct control once, in a whole run of CI. The agent visits each new database within a second, for its event trigger, and the third client met that visit.
+That visit and the audit's now log in as a WAL sender if the database has a limit, as the holder of advisory locks does. Each costs one more query of `pg_database`.
+`agents_visit_takes_the_last_place` holds the visit with a lock. The first test is unchanged.
+
+**Open.** The watcher and the other visits use extended queries, which a WAL sender refuses. So in a database that proxies use, a direct client can still find the last place taken (`catalog_reading_takes_the_last_place`).
+A proxy's own backend waits that out. To read the catalog with simple queries alone was not tried.
+
+A proxy listens on a backend of its own, as a listener's role. A role whose clients all need a backend at once then lacks one (`listener_at_its_roles_limit`). No fix has been tried: a proxy has no role of its own to listen as.

@@ -101,7 +101,7 @@ func (s *Services) Audit(ctx context.Context, backends int) ([]control.Finding, 
 		var unlogged int
 		var example string
 		var unfinished []string
-		err := s.visit(ctx, database, func(conn *pgx.Conn) (err error) {
+		err := s.visitBesideLimit(ctx, database, func(conn *pgx.Conn) (err error) {
 			rows, _ := conn.Query(ctx, unfinishedQuery)
 			if unfinished, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
 				return err

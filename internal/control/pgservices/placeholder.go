@@ -21,8 +21,8 @@ import (
 // Placeholder implements server.Witness.
 func (s *Services) Placeholder() server.Placeholder { return &s.places }
 
-// connectBesideLimit leaves all of a database's CONNECTION LIMIT to the holders. The server lets a superuser
-// past that, but counts it against others, unless it is a WAL sender. Such a one takes only simple queries.
+// connectBesideLimit leaves all of a database's CONNECTION LIMIT to the holders. It asks on the new
+// connection, since the pools are busy at a failover.
 func (s *Services) connectBesideLimit(ctx context.Context, database string) (*pgx.Conn, error) {
 	conn, err := s.connect(ctx, database)
 	if err != nil {
@@ -36,9 +36,7 @@ func (s *Services) connectBesideLimit(ctx context.Context, database string) (*pg
 	if limits[0].CommandTag.RowsAffected() == 0 {
 		return conn, nil
 	}
-	cfg := conn.Config()
-	cfg.RuntimeParams["replication"], cfg.DefaultQueryExecMode = "database", pgx.QueryExecModeSimpleProtocol
-	if sender, err := pgx.ConnectConfig(ctx, cfg); err == nil { // otherwise the first does for all but a full database
+	if sender, err := s.connectAsSender(ctx, database); err == nil { // otherwise the first does for all but a full database
 		conn.Close(ctx)
 		conn = sender
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/semaphore"
 
-	"holdfast/internal/control"
 	"holdfast/internal/control/server"
 	"holdfast/internal/rawio"
 	"holdfast/internal/wait"
@@ -154,34 +152,6 @@ func (s *Services) Close() {
 	s.roles.Close()
 	s.scans.Close()
 	s.general.Close()
-}
-
-// connect opens a connection to one of the application's databases.
-func (s *Services) connect(ctx context.Context, database string) (*pgx.Conn, error) {
-	cfg := s.admin.Copy()
-	cfg.Database = database
-	s.amend(cfg)
-	conn, err := pgx.ConnectConfig(ctx, cfg)
-	if code := sqlState(err); code == noSuchDatabase || code == closedDatabase {
-		return nil, fmt.Errorf("%w: %s", control.ErrNoDatabase, database)
-	}
-	return conn, err
-}
-
-// visit runs f on a connection of its own to that database.
-func (s *Services) visit(ctx context.Context, database string, f func(*pgx.Conn) error) error {
-	select {
-	case s.visits <- struct{}{}:
-		defer func() { <-s.visits }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	conn, err := s.connect(ctx, database)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return f(conn)
 }
 
 func sqlState(err error) string {

@@ -60,7 +60,7 @@ alter event trigger holdfast_ddl_drop enable always; alter extension plpgsql add
 
 // TendTrigger implements server.Triggered.
 func (s *Services) TendTrigger(ctx context.Context, database string) error {
-	return s.visit(ctx, database, func(conn *pgx.Conn) error {
+	return s.visitBesideLimit(ctx, database, func(conn *pgx.Conn) error {
 		if sql, err := triggerChange(ctx, conn); sql == "" || err != nil {
 			return err
 		}
