@@ -12,7 +12,7 @@ Status: open
 
 **A second form** failed that test's direct control once, in a whole run of CI. The agent visits each new database within a second, for its event trigger, and the third client met that visit.
 That visit and the audit's now log in as a WAL sender if the database has a limit, as the holder of advisory locks does. Each costs one more query of `pg_database`.
-`agents_visit_takes_the_last_place` holds the visit with a lock. The first test is unchanged.
+`agents_visit_takes_the_last_place` holds the visit with a lock. The first test is unchanged. A direct client that logged in again and again was refused in 21 of 70 new databases with a limit of 1, and then in none, on 18 and on 15.
 
 **Open.** The watcher and the other visits use extended queries, which a WAL sender refuses. So in a database that proxies use, a direct client can still find the last place taken (`catalog_reading_takes_the_last_place`).
 A proxy's own backend waits that out. To read the catalog with simple queries alone was not tried.
