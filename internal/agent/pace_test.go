@@ -53,8 +53,7 @@ func TestWritersAreSlowedWhileTheyOutrunReplay(t *testing.T) {
 	// One standby replays for a millisecond at a time.
 	replayer := r.replayer(r.Standbys(t)[0])
 	time.Sleep(time.Second) // the primary looks twice a second, and must have seen it keep up
-	testkit.Must(t, syscall.Kill(replayer, syscall.SIGSTOP))
-	defer syscall.Kill(replayer, syscall.SIGCONT) //nolint:errcheck // it took the first signal
+	defer testkit.FreezeAtRest(t, replayer)()
 	// Rows are slow to replay and messages quick to write, so the writer wins on any machine.
 	r.exec("create table bulk (n int primary key); insert into bulk select generate_series(1, 150000)")
 	busy.Go(func() {

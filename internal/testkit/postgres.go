@@ -169,7 +169,7 @@ func StopSenders(t T, dsn, condition string) (resume func()) {
 	}
 	// A sender may be on its way out, as after a restart of the agent. The one that replaces it must stop too.
 	for i, pid := range senders {
-		if err := syscall.Kill(pid, syscall.SIGSTOP); errors.Is(err, syscall.ESRCH) {
+		if err := stopAtRest(pid); errors.Is(err, syscall.ESRCH) {
 			resumeAll(senders[:i])
 			Eventually(t, "the sender is replaced", func() error {
 				var n int

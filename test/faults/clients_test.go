@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -125,8 +124,7 @@ func TestReadsAreFreshWhileAReplicaLags(t *testing.T) {
 		})
 		// A delay that the agent can see would keep all reads from it.
 		replay := number(t, late, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'")
-		testkit.Must(t, syscall.Kill(replay, syscall.SIGSTOP))
-		defer syscall.Kill(replay, syscall.SIGCONT) //nolint:errcheck // it took the first signal
+		defer testkit.FreezeAtRest(t, replay)()
 
 		writes, byHealthy := 0, 0
 		for start := time.Now(); time.Since(start) < 3*time.Second; writes++ {

@@ -139,7 +139,7 @@ func TestDeposedPrimaryAnswersNobody(t *testing.T) {
 		pids, err := pgx.CollectRows(rows, pgx.RowTo[int])
 		testkit.Must(t, err)
 		for _, pid := range pids {
-			testkit.Must(t, syscall.Kill(pid, syscall.SIGSTOP))
+			testkit.FreezeAtRest(t, pid)
 		}
 	}
 	freeze("background writer", "autovacuum launcher")

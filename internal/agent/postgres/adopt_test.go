@@ -144,7 +144,8 @@ func TestANewAgentTellsItsPredecessorsPromotionFromOneByHand(t *testing.T) {
 		}
 		b.settle()
 		startup, err := strconv.Atoi(b.text("select pid from pg_stat_activity where backend_type = 'startup'"))
-		testkit.Must(t, errors.Join(err, syscall.Kill(startup, syscall.SIGSTOP)))
+		testkit.Must(t, err)
+		testkit.FreezeAtRest(t, startup)
 		ctx, die := context.WithCancel(b.ctx)
 		done := make(chan error)
 		go func() {

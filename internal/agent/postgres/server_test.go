@@ -288,8 +288,7 @@ func TestUnflushedLogIsNotTakenForAStalledDisk(t *testing.T) {
 		a.await("(select count(*) " + timers + ") = 2")
 		for pid := range strings.FieldsSeq(a.text("select string_agg(pid::text, ' ') " + timers)) {
 			number, _ := strconv.Atoi(pid) // digits
-			testkit.Must(t, syscall.Kill(number, syscall.SIGSTOP))
-			defer syscall.Kill(number, syscall.SIGCONT) //nolint:errcheck // it took the first signal
+			defer testkit.FreezeAtRest(t, number)()
 		}
 		_, err := a.connect().Exec(a.ctx, "begin; insert into t values (1)")
 		testkit.Must(t, err)

@@ -44,7 +44,9 @@ func TestAStandbyThatReconnectsCountsOnce(t *testing.T) {
 			}},
 		} {
 			a.await(confirmed)
-			sender := a.signal("pg_stat_replication where state = 'streaming'", syscall.SIGSTOP)
+			sender, err := strconv.Atoi(a.text("select pid from pg_stat_replication where state = 'streaming'"))
+			testkit.Must(t, err)
+			testkit.FreezeAtRest(t, sender)
 			fault.strike()
 			select {
 			case err := <-done:
