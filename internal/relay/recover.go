@@ -68,7 +68,7 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			s.interrupted(b, nil) // its commit may be on its way
 		case bystander:
 			s.rerunAlone()
-		case s.told == nil && err.Code != codeCanceled:
+		case s.told == nil && err.Code != codeCanceled && !s.metAnothersSetting(err.Code):
 			s.end(err)
 		case s.pin != 0:
 			s.end(errHoldingLost(s.pin))

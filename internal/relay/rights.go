@@ -40,6 +40,12 @@ func (s *Session) noteRefusedSettings(code string) {
 	}
 }
 
+// metAnothersSetting reports whether a login's prelude may have failed for lack of the right to clear what another session had set.
+// The next backend is scrubbed, which takes none.
+func (s *Session) metAnothersSetting(code string) bool {
+	return code == codeNoRights && s.w.misfits == 0 && !s.needsRights()
+}
+
 // mayNeedRole reports whether the user that logged in may be unable to change a setting. A module that
 // is yet to be loaded refuses nothing: it drops such a value later, with a warning.
 func (s *Session) mayNeedRole(name string) bool {
