@@ -32,7 +32,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `LOAD` straight after `BEGIN` in a nested `DO`'s text is not recognized | By reading | Nothing |
 | After a worker's death, a custom setting that only the lost block had made reads NULL, where PostgreSQL gives an empty string | Seen | Nothing |
 | `holdfast check` passes a `shared_preload_libraries` that is not installed | Seen | The next start fails |
-| `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Nothing |
+| `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Its keeper, over 3 s old, got SIGKILL, and not for lack of memory. No deadline of the kit sends that during a start. Another cluster's `KillServer` or `KillProxy` could, if an id were reused during its search of `/proc`, which took up to 0.9 s beside load. None of 300 ids that it listed had gone by then |
 | `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |
 | In the set-up of `old_disk_revives_primary`, the standbys did not take over in time: "the database system is not accepting connections" | Once, beside 15 other cases | Nothing. It then passed three times on an idle machine |
 | `scripts/demo` failed, as its clients never worked off their backlog. P1 to P7 held | Once, on 18 cores that ran about 20 other clusters | It passed minutes later, with those gone |

@@ -116,3 +116,10 @@ With four clusters on three shared cores, `TestHoldersAndListenersWithTheDefault
 | Holders in transactions, on 15 and 18 | 08006 | The logs of that moment were not kept. It passed seven times with fewer clusters, which does not show the cause |
 | Ten crashes, on 15 | The waiter got 08007 | Probably its one request had used up its 9.5 s over the slow failovers. That is [since fixed](bugs/waiter-uses-up-its-time.md) |
 | A switchover, on 18, in 2 runs of 20 at a load average of 320 | 08006 | The winner logged "the server has been promoted already": `AwaitPlaces` gave up before the agent had taken the holder's lock. [Since fixed](bugs/promotion-outruns-holders-locks.md) |
+
+## Stopped processes, and a login's ten seconds
+
+| Test | Cause | How forced | Fix |
+|---|---|---|---|
+| `TestStateIsReadBackOrItsUseFails` | The product: [a login was refused for another session's setting](bugs/login-refused-for-anothers-setting.md) | A login with new startup settings, when each backend has that setting | The login is tried again |
+| All that call `testkit.StopSenders`, and six that stop a sender, a replay or a writer by themselves | The process could stop with a lock in shared memory, and block the rest of its server | Beside a steady writer, 535 of 5,174 stops found the sender at work, and one blocked `pg_stat_replication` until the thaw | `testkit.FreezeAtRest` lets a process go on until it stops in `epoll_wait`. None of 3,632 stops then blocked |

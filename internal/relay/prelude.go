@@ -16,7 +16,7 @@ var (
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reset
-	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && (s.needsRights() || s.w.misfits > 0)
+	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && (s.needsRights() || s.w.loginDenials > 0)
 	if b.plans.begin(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
 		if now := s.class.db.analyzer.Version(); b.use.since != now || b.plans.unjudged != 0 && b.plans.unjudgedAt != now {

@@ -37,13 +37,15 @@ var (
 func (s *Session) noteRefusedSettings(code string) {
 	if code == codeNoRights && s.told != nil {
 		s.class.takesRights = true
+	} else if code == codeNoRights {
+		s.w.loginDenials++
 	}
 }
 
 // metAnothersSetting reports whether a login's prelude may have failed for lack of the right to clear what another session had set.
 // The next backend is scrubbed, which takes none.
 func (s *Session) metAnothersSetting(code string) bool {
-	return code == codeNoRights && s.w.misfits == 0 && !s.needsRights()
+	return code == codeNoRights && s.w.loginDenials == 1 && !s.needsRights()
 }
 
 // mayNeedRole reports whether the user that logged in may be unable to change a setting. A module that

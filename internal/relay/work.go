@@ -111,7 +111,8 @@ type txn struct {
 	unmarked  bool // an attempt on the primary could commit without a marker
 	sentWhole bool // by an earlier worker, which took none of it to act outside the transaction
 
-	forgotDraws bool // by DISCARD SEQUENCES, which no rollback undoes
+	forgotDraws  bool  // by DISCARD SEQUENCES, which no rollback undoes
+	loginDenials uint8 // see metAnothersSetting
 
 	// What the client knew when the backend was lost.
 	live      cursor
