@@ -68,7 +68,7 @@ var fates = []struct {
 	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled late", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused; routing: read; quarantine: released; draws: rowsSince", "doubt marked proven uncovered locking replied"},
 	{summedUp, "schemaChange: changes untold besideWrites asked announcement publishing; draws: setsBack justSet", "debts"},
-	{derived, "txn: recovered attempts cutShorts misfits", "a successor counts its own runs"},
+	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
 	{derived, `placing: likesFresh opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted;
 		needs: unset noTemp path noPath startup modules spare noTempSchema; queuing: request alias servedFor; train: joinable;
 		routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
