@@ -14,6 +14,7 @@ from lib import ask, case, failed, refused, wait_for
 def steps(db):
     server, targets = db.server(), ["point", "line", "box", "circle", "polygon"]
     server.execute("ALTER ROLE ALL SET holdfast.event_trigger = off")
+    wait_for(lambda: ask(server, "SELECT count(*) FROM pg_event_trigger") == 0, "the trigger stayed")  # DDL beside its drop can fail
     for target in targets:
         db.setup(f"CREATE FUNCTION plain_{target}(int) RETURNS {target} LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$",
                  f"CREATE FUNCTION tuning_{target}(int) RETURNS {target} LANGUAGE plpgsql AS $$ BEGIN SET work_mem = '9MB'; RETURN NULL; END $$",
@@ -21,7 +22,6 @@ def steps(db):
     for name in "a", "b":
         db.setup(f"CREATE SCHEMA {name}; CREATE VIEW {name}.v AS SELECT '' x",
                  f"CREATE SCHEMA next_{name}; CREATE VIEW next_{name}.v AS SELECT set_config('work_mem', '9MB', false) x")
-    wait_for(lambda: ask(server, "SELECT count(*) FROM pg_event_trigger") == 0, "the trigger stayed")
 
     def meet(change, use, in_block):
         session = db.connect()

@@ -14,8 +14,8 @@ from lib import ask, case, failed, need, refused, within
 def steps(db):
     server = db.server()
     server.execute("ALTER ROLE ALL SET holdfast.event_trigger = off")
+    need(within(20, lambda: ask(server, "SELECT count(*) FROM pg_event_trigger") == 0), "the trigger stayed")  # DDL beside its drop can fail
     db.setup(*(f"CREATE DOMAIN size{i} AS text" for i in range(5)))
-    need(within(20, lambda: ask(server, "SELECT count(*) FROM pg_event_trigger") == 0), "the trigger stayed")
     for i in range(5):
         session = db.connect()
         time.sleep(1)
