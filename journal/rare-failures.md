@@ -123,3 +123,9 @@ With four clusters on three shared cores, `TestHoldersAndListenersWithTheDefault
 |---|---|---|---|
 | `TestStateIsReadBackOrItsUseFails` | The product: [a login was refused for another session's setting](bugs/login-refused-for-anothers-setting.md) | A login with new startup settings, when each backend has that setting | The login is tried again |
 | All that call `testkit.StopSenders`, and six that stop a sender, a replay or a writer by themselves | The process could stop with a lock in shared memory, and block the rest of its server | Beside a steady writer, 535 of 5,174 stops found the sender at work, and one blocked `pg_stat_replication` until the thaw | `testkit.FreezeAtRest` lets a process go on until it stops in `epoll_wait`. None of 3,632 stops then blocked |
+
+## DDL beside the drop of the event trigger
+
+| Test | Cause | How forced | Fix |
+|---|---|---|---|
+| `cast_changed_without_the_trigger`, `domain_changed_without_the_trigger` | Their first DDL ran while the agent dropped the trigger. A command that has listed its triggers gets XX000, "cache lookup failed for function", if the drop commits before the call. Beside constant DDL, 1 drop of 40 did that | Another event trigger, which fires first, sleeps for 1.5 s. Both then failed | They wait for the drop first. Each passes with that sleep, passed 20 runs, and still fails on e453cbd |
