@@ -64,7 +64,7 @@ func (c *catalog) mayLeadToCode(name string) bool {
 }
 
 const (
-	statementStart = `(?:^|[;'$]|\*/)\s*`
+	statementStart = `(?:^|[;'$]|\*/|--[^\n\r]*[\n\r]|\b(?:begin|then|else|loop)\s)\s*`
 	// loneConstant is the start of one that no word follows, unlike those in "load 'A12' is late" and "load $500".
 	loneConstant = `(?:e?'+[^']*(?:$|'+\s*(?:$|[^\w\s]))|\$(?:$|\D))`
 )

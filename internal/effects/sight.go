@@ -21,6 +21,7 @@ type sight struct {
 	blind      bool            // any schema may be on the path
 	fetches    bool            // code may take values of any type from a cursor
 	asOwner    bool            // see runsAsOwner
+	otherRole  bool            // see OtherRole
 
 	roles map[uint32]bool     // see mayBecome
 	users map[string][]uint32 // of each schema
@@ -34,6 +35,12 @@ type sight struct {
 
 // OwnTemporary is a word among those that Along takes, for a session that may have temporary objects.
 const OwnTemporary = "pg_temp_"
+
+// OtherRole is such a word for a session that may act as another role than its login's. $user follows that one to any new name.
+const OtherRole = "pg_other_role"
+
+// HasUser reports whether a search path may have $user.
+func HasUser(path string) bool { return strings.Contains(strings.ToLower(path), "$user") }
 
 // Along returns an analyzer for a session whose search path leads only to schemas that are spelt among these words, which
 // include the names of its roles. With none, it may lead anywhere. The result differs from a only for a Query that is Crowded.
@@ -124,6 +131,7 @@ func (a *Analyzer) inSight(broad *Query, s scanner, hurried bool) (_ *Query, ord
 		c.mayBecome(0)
 	}
 	v.spell(a.along)
+	v.otherRole = v.words[OtherRole] // the session has judged its own paths
 	v.read(s)
 	var reads []int
 	for pass := 1; ; pass++ {
@@ -165,7 +173,7 @@ func isWordless(r rune) bool {
 }
 
 func (v *sight) spell(text string) {
-	v.blind = v.blind || strings.Contains(text, hole)
+	v.blind = v.blind || strings.Contains(text, hole) || v.otherRole && HasUser(text)
 	for word := range strings.FieldsFuncSeq(text, isWordless) {
 		v.words[LowerASCII(word)] = true
 	}
@@ -244,8 +252,9 @@ func maySteer(prefix string) bool {
 }
 
 // Steering says whether a statement may change such a setting, and if so whether only to its default or to what its text or parameters spell.
+// DDL counts too, since it can bring an object onto the path before any catalog shows that.
 func (st *Statement) Steering() (steers, spelt bool) {
-	if slices.ContainsFunc(st.Makes, maySteer) || st.Flags&Opaque != 0 {
+	if slices.ContainsFunc(st.Makes, maySteer) || st.Flags&Opaque != 0 || st.Flags&Schema != 0 && !st.Inert {
 		return true, false
 	}
 	steers, spelt = st.Flags&ResetsAll != 0, true

@@ -38,6 +38,7 @@ create view through as select lodger.now(1);
 create function body() returns int language plpgsql as $$ begin if now() is null then return 1; end if; return 2; end $$;
 create function strict() returns int language sql security definer set search_path = public as 'select body()';
 create function led() returns int language sql set search_path = lodger, public as 'select body()';
+create function follows() returns int language sql set search_path = "$user", public as 'select body()';
 create function leads() returns int language plpgsql as $$ begin set local search_path = lodger; return 1; end $$;
 create function names() returns bool language plpgsql as $$ begin execute 'select lodger.now(1)'; end $$;
 create function computes(s text) returns bool language plpgsql as $$ begin execute format('select 1 from %I.orders', s); end $$;
@@ -49,7 +50,9 @@ func TestOnlyWhatASessionCanFindCounts(t *testing.T) {
 		select now(), abs(1), 1 + 1, id::text, p.id from plain p where id > 0
 		select * from orders where m < 'calm'
 		insert into plain values (1) on conflict do nothing
-		select body(), strict()
+		select body(), strict(), follows()
+		pg_other_role public: select strict()
+		create table fresh (id int); select 1
 		set local search_path = public; select 1
 		select set_config('search_path', $1, true)
 		create index on plain (abs(id))`
@@ -76,6 +79,8 @@ func TestOnlyWhatASessionCanFindCounts(t *testing.T) {
 		select set_config('search_path', lower('x'), true); select 1
 		select set_config('search_path', $1, true), body()
 		execute p; select 1
+		alter schema side rename to public; select 1
+		pg_other_role public: select follows()
 		select 1; select 'unclosed
 		do $$ declare v lodger.text := 1; begin end $$
 		create function f() returns int language sql set search_path = lodger as 'select 1'; select f()`

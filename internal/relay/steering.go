@@ -82,7 +82,11 @@ func (s *Session) sight() string {
 	if otherRole || w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
 	}
-	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) || (otherRole || w.becomes) && s.mayFollowUser(login) {
+	loginRole, _ := s.class.loginValue("role")
+	if otherRole = otherRole || w.becomes || loginRole != "" && loginRole != "none"; otherRole {
+		words = append(words, effects.OtherRole)
+	}
+	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) || otherRole && s.mayFollowUser(login) {
 		words = append(words[:1], effects.Anywhere)
 	}
 	for _, name := range identity {
@@ -107,7 +111,7 @@ func (s *Session) mayFollowUser(login string) bool {
 			paths += login
 		}
 	}
-	return strings.Contains(strings.ToLower(paths), "$user")
+	return effects.HasUser(paths)
 }
 
 // analyzer returns the database's, as the session's next statement finds its objects.
