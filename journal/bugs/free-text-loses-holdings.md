@@ -1,7 +1,7 @@
 # Free text lost its locks and temporary tables
 
 Status: partly fixed
-Cases: `stored_text_is_not_followed`, `spelt_command_is_overlooked`; fixed: `free_text_is_not_followed`, `trigger_state_lost_with_a_commits_reply`
+Cases: `stored_text_is_not_followed`; fixed: `spelt_command_is_overlooked`, `free_text_is_not_followed`, `trigger_state_lost_with_a_commits_reply`
 
 **Found by** the tester of clients, a model. Two sessions got one advisory lock through a spliced filter, and a row for a temporary table landed in its lasting namesake. Held cursors, `LISTEN` and `PREPARE` were lost too. No fault was needed.
 
@@ -24,6 +24,6 @@ These pins are learnt afterwards, so they can exceed the limit on pinned session
 **Left.** Those three commands are missed in text that comes from a table or is computed, or in a function that the text calls. No SQL shows the seed, and a draw after the text cannot tell `setseed` from a call of `random`. Nor does any list the loaded libraries.
 So only a pin for every such text would do, which [was tried, and broke ordinary work](state-that-is-not-read-back.md). To find an `UNLISTEN`, the backend would have to listen on the session's channels through the commit, and its notifications be merged with the hub's. That was not built.
 
-A later tester, a model, found that a constant's `UNLISTEN`, `SET seed` or `LOAD` is also missed behind a `--` comment, or behind `BEGIN` in a `DO`. `statementStart` in `effects/giventext.go` knows neither. No fix was tried.
+A later tester, a model, found that a constant's `UNLISTEN`, `SET seed` or `LOAD` was also missed behind a `--` comment, or behind `BEGIN` in a `DO`. `statementStart` in `effects/giventext.go` now knows both, and `THEN`, `ELSE` and `LOOP`.
 
 **Test.** The scripts on free text of `TestStateIsReadBackOrItsUseFails`, `TestFreeTextLosesNothingUntoldWithItsBackend`, and the cases.

@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`; fixed: `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
+Cases: `open_schema_pins_a_computed_path`; fixed: `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
@@ -35,13 +35,16 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 | A role that it had taken on, and that was then revoked | Its path, whatever its rights |
 | Such a role that was then renamed | Every schema, if its path may have `$user` |
 
-**It still leaves out too much,** as the next tester of clients found, a model. The release e453cbd has none of these. No fix was tried.
+**It still left out too much,** as the next tester of clients found, a model. The release e453cbd has none of these.
 
-| The session reaches it by | Cause |
-|---|---|
-| A role that its login gave it, and that is then renamed. It loses an advisory lock, with no fault. That was also seen for the login's own role, straight after the renaming | `sight` goes by the old name |
-| `$user` in a function's `SET` clause, after a role that it has taken on is renamed | `mayFollowUser` looks only at the session's paths |
-| Its block's own DDL, if that is rolled back | The catalog never shows that DDL. After a commit the session is pinned |
-| An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` does not call `runsAsOwner` |
+| The session reached it by | Cause | Fix |
+|---|---|---|
+| A role that its login gave it, and that was then renamed. It lost an advisory lock, with no fault | `sight` went by the old name | That role counts as one that was set |
+| `$user` in a function's `SET` clause, after a role that it had taken on was renamed | `mayFollowUser` looks only at the session's paths | With such a role, `$user` on any path that the analysis meets stands for every schema |
+| Its block's own DDL, if that was rolled back | The catalog never shows that DDL. After a commit the session was pinned | DDL that is not inert counts as a computed path |
+| An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` did not call `runsAsOwner` | It does |
+
+So such sessions are pinned by a namesake that is not understood in any schema that they may use. Others pay nothing.
+Not fixed: the loss was seen once for the login's own role, straight after its renaming and before the proxy had heard of that. To let `$user` always stand for every schema would pin every session with the default path.
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.

@@ -3,8 +3,8 @@
 Steps: in the schema lodger, a namesake of f() calls setseed. g() calls f() under SET search_path = "$user", and the session's own path
 lacks $user. A block takes on a role, which is then renamed to lodger. It calls g(), and the primary dies. With CONTROL=1 the role is renamed first.
 Expected: random() follows the seed, or the session gets an error.
-Today: it goes on without its seed.
-Cause: mayFollowUser (internal/relay/steering.go) looks only at the session's paths.
+Before: it goes on without its seed.
+Cause: $user followed a renamed role only on the session's own paths (internal/relay/steering.go).
 """
 
 import os

@@ -3,8 +3,8 @@
 Steps: in the schema lodger, a namesake of f() takes a session advisory lock. A login has the role guest by ALTER ROLE ... SET role.
 guest is renamed to lodger, so that $user leads there, and the session calls f(). With CONTROL=1 the role has that name from the start.
 Expected: the session holds the lock, or gets an error.
-Today: f() returns, and with no fault another session can take the lock. The session's pg_advisory_unlock returns false.
-Cause: the analysis goes by the name that the login gave. Only SET ROLE makes $user stand for any schema (sight in internal/relay/steering.go).
+Before: f() returns, and with no fault another session can take the lock. The session's pg_advisory_unlock returns false.
+Cause: the analysis went by the name that the login gave. Only SET ROLE made $user stand for any schema (sight in internal/relay/steering.go).
 """
 
 import os

@@ -3,8 +3,8 @@
 Steps: in schemas off the path, a namesake of f() calls setseed. A block renames one onto its path, moves the function there, or gives
 a caller a path that leads to it. It calls f() and rolls back, which leaves the seed. The primary dies. With CONTROL=1 the block commits.
 Expected: random() follows the seed, or the session gets an error.
-Today: each goes on without its seed.
-Cause: objects are left out by the catalog from before the block's own DDL (sight in internal/relay/steering.go).
+Before: each goes on without its seed.
+Cause: objects were left out by the catalog from before the block's own DDL (sight in internal/relay/steering.go).
 """
 
 import os
