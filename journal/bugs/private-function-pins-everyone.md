@@ -45,8 +45,6 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 | An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` did not call `runsAsOwner` | It does |
 
 So such sessions are pinned by a namesake that is not understood in any schema that they may use. Others pay nothing.
-Not fixed: the loss was seen once for the login's own role, straight after its renaming and before the proxy had heard of that. To let `$user` always stand for every schema would pin every session with the default path.
-
-**Still open.** Straight after the login's own role is renamed, the analysis goes by its old name, and a namesake's advisory lock is lost. It was not seen 3 s later, or without replicas. No fix was tried.
+Not fixed: the loss repeats for the login's own role, straight after its renaming and before the proxy has heard of that. It was not seen 3 s later, or without replicas. To let `$user` always stand for every schema would pin every session with the default path.
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.
