@@ -126,7 +126,9 @@ func (a *Analyzer) inSight(broad *Query, s scanner, hurried bool) (_ *Query, ord
 	c.sight = v
 	login, _, _ := strings.Cut(a.along, " ")
 	if role, is := strings.CutPrefix(login, loginMark); is {
-		c.mayBecome(parseOID(role))
+		if c.mayBecome(parseOID(role)); parseOID(role) != 0 {
+			c.spellSchemaOf(parseOID(role)) // the session's words may have its former name
+		}
 	} else {
 		c.mayBecome(0)
 	}
@@ -330,12 +332,17 @@ func (c *catalog) enter(n *node) {
 		}
 		if s.Name == "role" {
 			c.mayBecome(u.typing().Owner)
+			c.spellSchemaOf(u.typing().Owner)
 		}
-		owner, known := c.binding(u.typing().Owner)
-		for i := 0; s.Name == "role" && i < len(c.RoleSchemas); i++ {
-			if !known || owner.Name == uint32(xxh3.HashString(c.RoleSchemas[i])) {
-				v.spell(c.RoleSchemas[i])
-			}
+	}
+}
+
+// spellSchemaOf takes in the schema that $user stands for under a role, by the name that the role has in this catalog.
+func (c *catalog) spellSchemaOf(role uint32) {
+	bound, known := c.binding(role)
+	for _, schema := range c.RoleSchemas {
+		if !known || bound.Name == uint32(xxh3.HashString(schema)) {
+			c.sight.spell(schema)
 		}
 	}
 }
