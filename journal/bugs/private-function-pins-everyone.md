@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`, `user_just_renamed_loses_its_lock`; fixed: `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
+Cases: `open_schema_pins_a_computed_path`, `user_renamed_elsewhere_loses_its_lock`; fixed: `user_just_renamed_loses_its_lock`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
@@ -45,6 +45,7 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 | An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` did not call `runsAsOwner` | It does |
 
 So such sessions are pinned by a namesake that is not understood in any schema that they may use. Others pay nothing.
-Not fixed: the loss repeats for the login's own role, straight after its renaming and before the proxy has heard of that. It was not seen 3 s later, or without replicas. To let `$user` always stand for every schema would pin every session with the default path.
+The login's own role lost its lock too, straight after its renaming, until the proxy had looked the login up again. Its name now also comes from the catalog, which DDL brings up to date.
+Not fixed: a renaming from another database is not announced in this one, so it takes until the next look at the catalog. To let `$user` always stand for every schema would pin every session with the default path.
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.

@@ -1,10 +1,10 @@
 """A session's advisory lock is its own until it lets go, as on a direct connection.
 
-Steps: a namesake of f() in another schema takes a session advisory lock. The role that a session logged in as is renamed to that schema's name,
-so that $user leads there, and the session calls f() at once. That is done for five roles. With CONTROL=1 it calls f() 3 s later.
+Steps: a namesake of f() in another schema takes a session advisory lock. The role that a session logged in as is renamed to that schema's name
+from another database, so that $user leads there, and the session calls f() at once. That is done for five roles. With CONTROL=1 it calls f() 3 s later.
 Expected: the session holds the lock, or gets an error.
-Today: for most of them f() returns, and with no fault another session can take the lock. It was not seen without replicas.
-Cause: the analysis goes by the old name until the proxy has looked the login up again (logins.latest.Renamed in internal/relay/steering.go).
+Today: for some of them f() returns, and with no fault another session can take the lock.
+Cause: the analysis goes by the old name until the agent's next look at this database's catalog, since DDL is announced only in its own.
 """
 
 import os
@@ -22,7 +22,7 @@ def steps(db):
                  f"CREATE FUNCTION lodger{letter}.f() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_lock({key}); RETURN 1; END'")
         session = db.connect(**login)
         need(ask(session, "SELECT f()") == 0, "the namesake ran too soon")
-        db.setup(f"ALTER ROLE guest{letter} RENAME TO lodger{letter}", f"CREATE TABLE later{letter} ()")
+        db.setup(f"ALTER ROLE guest{letter} RENAME TO lodger{letter}", dbname="postgres")
         time.sleep(3 if os.environ.get("CONTROL") and not db.direct else 0)
         if not failed(got := ask(session, "SELECT f()")):
             need(got == 1, "the namesake did not run")
