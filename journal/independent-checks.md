@@ -135,3 +135,23 @@ Of 267, run 16 at a time, 261 passed. `currval_with_many_tenants` failed, as a k
 
 From a fresh clone `scripts/demo` passed on each engine, after [one failure on overloaded cores](open-leads.md). The Debian package's program ran the demo outside the checkout.
 A tester of the operator's tools, a model, upgraded five clusters of e453cbd under load to 92502c0, on both engines, with no loss or error in about 20,700 commits. Data of 3599dc4 opened whole in four runs of four. Neither was repeated in full on 2803f6e.
+
+## Commit 8eb32a2, with narrower exemptions
+
+A further tester of the core, a model, held those four exemptions to the manual's conditions, and gave the compared sessions policies, partitions, migrations, encodings and large values.
+It also allowed three things that the manual or the README lists: 08007 for a computed table name beside free text, a lock's unknown count after code, and the known cases of 55000. Nobody has reviewed those changes.
+
+| Nodes | PostgreSQL | Faults | Failovers | Acknowledged writes | The checker's worst lateness | Violations | Of those, about time |
+|---|---|---|---|---|---|---|---|
+| 3, with the earlier exemptions | 18 | 60 | 38 | 132,702 | 187 ms | 1 | 0 |
+| 7, in zones | 15 | 46 | 30 | 53,176 | 545 ms | 20 | 19 |
+| 3, with `block_reads` | 15 | 60 | 38 | 122,083 | 1,858 ms | 213 | 207 |
+| 5 | 18 | 14 | 9 | 21,710 | 1,825 ms | 375 | 368 |
+| 3 | 18 | 7 | 3 | 12,940 | 200 ms | 20 | 18 |
+
+No acknowledged write was lost or doubled, and no read was stale. Four runs of only the compared sessions, with 26 failovers, gave five new bugs. Each is an explicit error, and has a case.
+
+Other work shared the cores, at a load average of up to 280 in the last three runs, so these runs do not show that the limit of 10 s holds. Only some of the violations about time were traced.
+278 were errors that came before 9 s, probably because a starved proxy refuses up to 2 s early. Some were of pipelined requests, whose time behind a running one [does not count](bugs/pipelined-requests-wait-in-turn.md). Two are [a lead](open-leads.md).
+The other 17 were 3 cancels through a proxy that was cut off, 11 replies at a worker's death that [keeper.md](../docs/keeper.md) allows, 2 documented refusals to reset a startup value, and a `lock_timeout` behind the load's own DDL.
+At a third of the usual load, a lying proxy tripped 51 of the 60 checks that it aims at.

@@ -34,6 +34,9 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |
 | In the set-up of `old_disk_revives_primary`, the standbys did not take over in time: "the database system is not accepting connections" | Once, beside 15 other cases | Nothing. It then passed three times on an idle machine |
 | `scripts/demo` failed, as its clients never worked off their backlog. P1 to P7 held | Once, on 18 cores that ran about 20 other clusters | It passed minutes later, with those gone |
+| A lone read of custom settings got 53300 after 10.06 s, and another 57P03 after 10.04 s, as a majority came back | Twice in one outage, beside a load average of 170 | The checker ran at most 50 ms late. The proxies' lateness was not measured |
+| A keeper ended a worker as hung, with no fault aimed at it | Twice in one run, beside a load average of 270 | One was in the garbage collector's pause. The other's event loop was running, and left no stack |
+| A batch with `SAVEPOINT` outside a block, and then a Parse, gets 08007 at a failover | Twice | Nothing can have committed |
 
 Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
