@@ -58,6 +58,8 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 		}
 		defer agents.Close()
 		commits, err := agents.LastCommits(ctx, request)
+		shortenXIDs(commits.Last)
+		shortenXIDs(commits.Unsigned)
 		switch {
 		case err != nil:
 			return err
@@ -67,6 +69,13 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 			return json.NewEncoder(os.Stdout).Encode(commits)
 		}
 		return printCommits(os.Stdout, commits)
+	}
+}
+
+// shortenXIDs gives each XID the form of a row's xmin.
+func shortenXIDs(lines []control.Commit) {
+	for i, c := range lines {
+		lines[i].XID, lines[i].FullXID = uint64(uint32(c.XID)), c.XID
 	}
 }
 

@@ -79,7 +79,9 @@ const MostUnnamed = 1000
 type Commit struct {
 	Address netip.AddrPort `json:"client"`
 	PID     uint32         `json:"pid"`
-	XID     uint64         `json:"xid"`
+	// XID has 64 bits in an agent's answer. `holdfast commits` moves that to FullXID, and leaves the 32 of a row's xmin.
+	XID     uint64 `json:"xid"`
+	FullXID uint64 `json:"full_xid,omitempty"`
 	// Time is zero if the server has been asked to commit, and has yet to decide.
 	Time time.Time `json:"time,omitzero"`
 	// Called says that the client began a CALL or DO at that time, which may have committed any of Commits.Unnamed. XID is then zero.

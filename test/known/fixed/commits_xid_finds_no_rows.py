@@ -3,7 +3,7 @@
 Steps: a database that has used over 2^32 transaction ids is adopted; pg_resetwal stands in for that time. A client inserts a row,
 and the operator looks for it by the XID of its line. With CONTROL=1 the database is new.
 Expected: `WHERE xmin = 'XID'` finds the row.
-Today: the XID has 64 bits, so PostgreSQL 18 answers 22003. PostgreSQL 15 cuts it to 32, and finds the row.
+Before: the XID has 64 bits, so PostgreSQL 18 answers 22003. PostgreSQL 15 cuts it to 32, and finds the row.
 Cause: takeMarker (internal/control/pgservices/lastcommits.go) lists the marker's full id.
 """
 
@@ -46,9 +46,11 @@ def steps(db):
     pid, xmin = value(client, "SELECT pg_backend_pid()"), value(client, "INSERT INTO t VALUES (1) RETURNING xmin::text")
     result = db.holdfast("commits", "proxy1", "--json")
     need(result.returncode == 0, result.stderr)
-    (xid,) = [line["xid"] for line in json.loads(result.stdout)["commits"] if line["pid"] == pid]
+    ((xid, full),) = [(line["xid"], line.get("full_xid")) for line in json.loads(result.stdout)["commits"] if line["pid"] == pid]
     found = ask(client, f"SELECT count(*) FROM t WHERE xmin = '{xid}'")
     assert found == 1, f"the row's xmin is {xmin}, holdfast commits gives {xid}, and a search by that answers {found}"
+    status = ask(client, f"SELECT pg_xact_status('{full}')")
+    assert status == "committed", f"the status of {full} is {status}"
 
 
 case(steps, replicas=0)
