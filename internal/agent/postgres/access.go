@@ -20,7 +20,7 @@ import (
 // open sessions hide that until a promotion needs a new one. So the primary's agent undoes it, while it still can.
 
 const (
-	barredRole     = `exists (select from pg_authid where rolname = session_user and (not rolcanlogin or rolvaliduntil < 'infinity'))`
+	barredRole     = `exists (select from pg_authid where rolname = session_user and (not rolcanlogin or rolvaliduntil < 'infinity' or rolname <> '` + engine.AgentRole + `'))`
 	barredDatabase = `exists (select from pg_database where datname = current_database() and not datallowconn)`
 	lockedOut      = `(` + barredRole + ` or ` + barredDatabase + `)`
 	ownVerifier    = `(select coalesce(rolpassword, '') from pg_authid where rolname = session_user)`
@@ -28,6 +28,7 @@ const (
 	// It runs within Status, so it waits for no disk and no standby.
 	unbar = `set local synchronous_commit = off; set local lock_timeout = 10; set local log_min_error_statement = panic;
 update pg_database set datallowconn = true where datname = current_database() and not datallowconn;
+update pg_authid set rolname = '` + engine.AgentRole + `' where rolname = session_user and rolname <> '` + engine.AgentRole + `';
 alter role ` + engine.AgentRole + ` login valid until 'infinity' password `
 
 	wrongPassword = "28P01"

@@ -196,7 +196,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	statements = append(statements,
 		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
 		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
-		raiseSubscriptions)
+		anchor, raiseSubscriptions)
 	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}

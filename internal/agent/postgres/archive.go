@@ -60,6 +60,7 @@ type archiveKeeper struct {
 
 	note          string // see noteForUpgrade; empty if it has to be read
 	noteCheckedAt time.Time
+	anchoredIn    string // see anchorRole
 
 	wakes atomic.Bool // see refusals.wake
 
@@ -178,6 +179,9 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 		err = errors.Join(err, s.noteForUpgrade(ctx, 0))
 	} else if !standby {
 		err = errors.Join(err, s.noteForUpgrade(ctx, status.Flushed.Epoch))
+	}
+	if !standby {
+		err = errors.Join(err, s.anchorRole(ctx, instance))
 	}
 	return err
 }
