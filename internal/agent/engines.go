@@ -24,7 +24,6 @@ func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, 
 	switch a.cfg.Engine {
 	case EnginePostgres:
 		opts.Carry = func(ctx context.Context, p engine.Proposal) error { return a.database.(*managed).carry(ctx, p) }
-		opts.Promoting = func(ctx context.Context, leaving []int) { a.database.(*managed).writeOffReaders(ctx, leaving) }
 		server, err := postgres.New(opts)
 		if err != nil {
 			return nil, nil, err

@@ -66,24 +66,6 @@ func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
 	return position, err
 }
 
-// countPatience is how long a promotion waits for the count of terminated backends.
-const countPatience = 100 * time.Millisecond
-
-// writeOffReaders counts a standby's terminated readers, which after its promotion would be taken for writes.
-func (m *managed) writeOffReaders(ctx context.Context, leaving []int) {
-	done := make(chan struct{})
-	go func() { // a query that is given up would cost a connection
-		defer close(done)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), control.QueryTimeout)
-		defer cancel()
-		_ = m.WriteOffReaders(ctx, leaving) // without it a new worker only refuses more
-	}()
-	select {
-	case <-done:
-	case <-time.After(countPatience):
-	}
-}
-
 // longWrite is more than a checkpoint keeps a sound disk busy for.
 const longWrite = 10 * time.Second
 

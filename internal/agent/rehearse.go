@@ -58,7 +58,6 @@ func (a *Agent) rehearseOnce(ctx context.Context) (obstacle string) {
 	defer cancel()
 	if m, ok := a.database.(*managed); ok {
 		m.Refresh(ctx)
-		m.writeOffReaders(ctx, nil) // that takes an earlier look at this run of the server
 	}
 	if err := rehearser.Rehearse(ctx); err != nil {
 		return err.Error()

@@ -1,28 +1,19 @@
 # A promotion counts as a direct terminate
 
-Status: partly fixed
-Cases: `worker_dies_after_a_failover` (open)
+Status: open
+Cases: `worker_dies_after_a_failover`
 
 **Found by** a tester of the fixes, a model, with the checker of clients' records. A worker died 8 s after a failover, and four requests of which it had seen no reply got 40001. They had no effect.
 The case showed it in 4 of 5 runs, on PostgreSQL 15 and 18. Commit e453cbd passes it.
 
-**Cause.** Before a promotion the agent terminates the standby's readers. The server counts those, and the agent took only its signals for proxies off that count.
-So for 18 s [the rule after a direct terminate](facts-that-die-with-a-worker.md) applied.
+**Cause.** Before a promotion the agent terminates the standby's readers. The server counts those, and the agent takes only its signals for proxies off that count.
+So for 18 s [the rule after a direct terminate](facts-that-die-with-a-worker.md) applies.
 
-**Fix.** Just before `pg_promote` the agent looks at the counts. Two rules take readers off, and neither can hide a direct terminate.
+**Attempts that failed.** The agent would have to take these off too, without hiding a direct terminate that comes just after the promotion.
 
-- A rise between two looks at one run of a server that is still in recovery was no write's. One look is not enough, since a primary's counts outlast a clean restart.
-- A signalled reader that is still in its transaction after a look has not been counted. It is taken off the next look only if it had left `pg_stat_activity` before that, and so has been counted.
+- A look at the counts just before `pg_promote` passed the case in 2 of 6 runs. A busy standby's readers exit up to 80 ms after the signal, when it is already primary.
+- Waiting up to 100 ms for their processes to end used all of that in every loaded failover that was traced, and passed 6 of 9.
+- [Taking off each signalled reader that was seen to leave](../../experiments/promotion-terminates) passed 8 of 8, and 8 of 12 on starved cores. It was reverted: a tester, a model, showed that a reader which a dead
+  worker's sweep has also fenced is taken off twice. The spare one hid an operator's terminate, and a terminated `DELETE` ran again. `pg_stat_reset()` did the same. A needless 40001 is the lesser harm.
 
-A reader that is between those two states is looked at again until it has gone.
-
-**Attempts that failed.** The first rule alone passed the case in 2 of 6 runs, since a busy standby's readers exit up to 80 ms after the signal, when it is already primary.
-Waiting for their processes to end took the whole 100 ms in every loaded failover that was traced, and passed 6 of 9.
-
-**Limit.** The promotion waits no longer than 100 ms, and what is not taken off by then can count as before. So does a reader that is in the middle of its exit at a later look.
-The case passed 8 of 8 runs on three cores, and 8 of 12 when three clusters shared those. The causes of these four failures were not traced.
-
-**Cost.** One query before a promotion, and at least four if it has ended readers, for at most 100 ms together. One more query every 5 s on a standby.
-
-**Test.** `TestTheReadersThatAFailoverEndsDoNotCountAsTerminates`. `TestATerminateDoesNotPassForThatOfAReaderWhichHasYetToExit` and
-`TestAPrimarysTerminateCountsAfterItsRestartAsAStandby` show that no other is hidden. The case depends on the load, and stays an expected failure.
+**Test.** The case is an expected failure in `test/known`.

@@ -51,9 +51,6 @@ type Options struct {
 	Leader func() *cluster.Heartbeat
 	// Carry waits until the primary's settings, with a change that is proposed, would survive any failover.
 	Carry func(context.Context, Proposal) error
-	// Promoting, if set, is called just before a standby that is open for reads ends its recovery.
-	// leaving is the PIDs of readers that have been terminated for that, and may not have exited.
-	Promoting func(ctx context.Context, leaving []int)
 	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.
 	Changed func()
 	// Exited is called, from any goroutine, when the server ends other than by

@@ -78,9 +78,6 @@ func (s *Server) endRecovery(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
-	if s.opts.Promoting != nil {
-		s.opts.Promoting(ctx, s.leaving)
-	}
 	// Waiting inside pg_promote would poll only ten times a second.
 	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
 		return err

@@ -77,7 +77,6 @@ type Server struct {
 	carriedTo   uint64 // the epoch that Expect has given them to
 	carried     bool   // there were some
 	startup     int    // the process that replays; zero if the server is closed
-	leaving     []int  // the readers that clearReplay has terminated in the last Settle
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
 	epoch       uint64     // of which the server is, or is becoming, the primary

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -62,7 +61,6 @@ func (s *Server) settle(ctx context.Context) (cluster.Settled, error) { return s
 
 func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, error) {
 	s.setRole(0, 0)
-	s.leaving = nil
 	if err := s.enforce(ctx, role{}); err != nil {
 		return cluster.Settled{}, err
 	}
@@ -114,7 +112,7 @@ select current_setting('primary_conninfo') = ''
 
 // clearReplay ends what can hold replay back. While a query or a pause does so,
 // the standby does not detach, and goes on acknowledging commits. A role can turn track_activities off.
-const clearReplay = `(select case when pg_wal_replay_resume()::text = '' then array_agg(pid) filter (where pg_terminate_backend(pid)) end from pg_stat_activity
+const clearReplay = `(select pg_wal_replay_resume()::text || count(pg_terminate_backend(pid)) from pg_stat_activity
          where backend_type = 'client backend' and (xact_start is not null or state = 'disabled') and usename <> current_user)`
 
 // awaitEndOfLog returns the end of the log once nothing can be added to it.
@@ -127,17 +125,15 @@ func (s *Server) awaitEndOfLog(ctx context.Context, patient bool) (cluster.LSN, 
 	var wokenAt string
 	query, longestPause := fmt.Sprintf(replayState, clearReplay), 10*time.Millisecond
 	if patient {
-		query, longestPause = fmt.Sprintf(replayState, "null::int[]"), 200*time.Millisecond
+		query, longestPause = fmt.Sprintf(replayState, "null"), 200*time.Millisecond
 	}
 	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, longestPause) {
 		var asleep bool
 		var startup, parked int
 		var replayed, delay string
-		var ended []int
-		if err := s.ops.row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, &ended); err != nil {
+		if err := s.ops.row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil); err != nil {
 			return 0, err
 		}
-		s.leaving = slices.Compact(slices.Sorted(slices.Values(append(ended, s.leaving...))))
 		var err error
 		switch {
 		case asleep && replayed == wokenAt:

@@ -9,7 +9,7 @@ import (
 
 // TerminateCounter is a Database that counts the backends that have been terminated.
 type TerminateCounter interface {
-	// LastTerminates gives, by database, when a call last found that anybody but Fence had ended one more that could write.
+	// LastTerminates gives, by database, when a call last found that anybody but Fence had ended one more.
 	LastTerminates(ctx context.Context) (map[string]time.Time, error)
 }
 

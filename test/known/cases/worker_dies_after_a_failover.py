@@ -2,9 +2,9 @@
 
 Steps: reads run on the standbys. The primary crashes. A few seconds later the workers are killed under a lone write. With CONTROL=1 there is no crash.
 Expected: the write succeeds.
-Today: it can get 40001 if the winner is starved of CPU, as in 4 of 12 runs of three clusters on three busy cores. Otherwise the case passes.
-Cause: the winner's agent terminates its readers, and a promotion waits only 100 ms for them to be taken off the count of direct terminates
-(writeOffReaders, in internal/agent/managed.go).
+Today: it gets 40001.
+Cause: the winner's agent terminates its readers (clearReplay, in internal/agent/postgres/standby.go), and takes those for a direct connection's terminates
+(internal/control/pgservices/terminates.go).
 """
 
 import os
