@@ -64,12 +64,16 @@ func (c *catalog) mayLeadToCode(name string) bool {
 }
 
 const (
-	statementStart = `(?:^|[;'$]|\*/|--[^\n\r]*[\n\r]|\b(?:begin|then|else|loop)\s)\s*`
+	statementStart = `(?:^|[;'$]|\*/|--[^\n\r]*[\n\r])\s*`
 	// loneConstant is the start of one that no word follows, unlike those in "load 'A12' is late" and "load $500".
 	loneConstant = `(?:e?'+[^']*(?:$|'+\s*(?:$|[^\w\s]))|\$(?:$|\D))`
 )
 
 var (
+	// In PL/pgSQL a statement can also follow a keyword. Unlike prose, such code has an END behind a semicolon.
+	endsBlock  = regexp.MustCompile(`;\s*(?:end\b|--|/\*)`)
+	opensBlock = regexp.MustCompile(`\b(?:begin|then|else|loop)\s`)
+
 	unlistens   = regexp.MustCompile(statementStart + `unlisten\b`)
 	staysOpaque = regexp.MustCompile(`\bsetseed"?\s*\(|\bset_config"?\s*\(\s*'+seed'|` + statementStart + `(?:set\s+(?:session\s+|local\s+)?seed\s*(?:=|to\b)|load\s+` + loneConstant + `)`)
 )
@@ -77,10 +81,14 @@ var (
 // SpeltIn returns SpellsUnlisten and SpellsOpaque, as far as a value has such a command.
 func SpeltIn(value string) (traits Traits) {
 	value = LowerASCII(value)
-	if strings.Contains(value, "unlisten") && unlistens.MatchString(value) {
+	mayUnlisten, mayStay := strings.Contains(value, "unlisten"), strings.Contains(value, "seed") || strings.Contains(value, "load")
+	if (mayUnlisten || mayStay) && endsBlock.MatchString(value) {
+		value = opensBlock.ReplaceAllLiteralString(value, ";")
+	}
+	if mayUnlisten && unlistens.MatchString(value) {
 		traits |= SpellsUnlisten
 	}
-	if (strings.Contains(value, "seed") || strings.Contains(value, "load")) && staysOpaque.MatchString(value) {
+	if mayStay && staysOpaque.MatchString(value) {
 		traits |= SpellsOpaque
 	}
 	return traits

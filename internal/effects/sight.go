@@ -21,6 +21,7 @@ type sight struct {
 	blind      bool            // any schema may be on the path
 	fetches    bool            // code may take values of any type from a cursor
 	asOwner    bool            // see runsAsOwner
+	asOwnRole  bool            // see runsAsOwnRole
 	otherRole  bool            // see OtherRole
 
 	roles map[uint32]bool     // see mayBecome
@@ -294,6 +295,13 @@ func (v *sight) runsAsOwner() {
 	}
 }
 
+// runsAsOwnRole is runsAsOwner for a command that only that owner's members may give.
+func (v *sight) runsAsOwnRole() {
+	if v != nil {
+		v.asOwnRole = true
+	}
+}
+
 // followCode takes in what the code of a text's statements may find, beyond what their session does.
 func (c *catalog) followCode(statements []Statement) {
 	v := c.sight
@@ -301,6 +309,8 @@ func (c *catalog) followCode(statements []Statement) {
 		st := &statements[i]
 		if v.fetches = v.fetches || st.RunsCode && st.Fetches; st.RunsCode && v.asOwner {
 			c.mayBecome(0)
+		}
+		if st.RunsCode && (v.asOwner || v.asOwnRole) {
 			v.spell(strings.Join(c.RoleSchemas, " "))
 		}
 	}

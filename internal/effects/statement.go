@@ -389,7 +389,7 @@ func (w *walker) create(r *pg.RangeVar) {
 
 func (w *walker) alterTable(n *pg.AlterTableStmt) {
 	w.actOn(n.Relation, actCheck)
-	w.catalog.sight.runsAsOwner() // it may build an index
+	w.catalog.sight.runsAsOwnRole() // it may build an index
 	for _, command := range n.Cmds {
 		switch c := command.GetAlterTableCmd(); c.GetSubtype() {
 		case pg.AlterTableType_AT_AddColumn:

@@ -24,6 +24,7 @@ These pins are learnt afterwards, so they can exceed the limit on pinned session
 **Left.** Those three commands are missed in text that comes from a table or is computed, or in a function that the text calls. No SQL shows the seed, and a draw after the text cannot tell `setseed` from a call of `random`. Nor does any list the loaded libraries.
 So only a pin for every such text would do, which [was tried, and broke ordinary work](state-that-is-not-read-back.md). To find an `UNLISTEN`, the backend would have to listen on the session's channels through the commit, and its notifications be merged with the hub's. That was not built.
 
-A later tester, a model, found that a constant's `UNLISTEN`, `SET seed` or `LOAD` was also missed behind a `--` comment, or behind `BEGIN` in a `DO`. `statementStart` in `effects/giventext.go` now knows both, and `THEN`, `ELSE` and `LOOP`.
+A later tester, a model, found that a constant's `UNLISTEN`, `SET seed` or `LOAD` was also missed behind a `--` comment, or behind `BEGIN` in a `DO`. `effects/giventext.go` now knows both, and `THEN`, `ELSE` and `LOOP`.
+At first those words counted anywhere, and the next tester's "mute them, then unlisten later" was refused. They now count only in a value that has `END` or a comment behind a semicolon.
 
 **Test.** The scripts on free text of `TestStateIsReadBackOrItsUseFails`, `TestFreeTextLosesNothingUntoldWithItsBackend`, and the cases.

@@ -42,7 +42,7 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 | A role that its login gave it, and that was then renamed. It lost an advisory lock, with no fault | `sight` went by the old name | That role counts as one that was set |
 | `$user` in a function's `SET` clause, after a role that it had taken on was renamed | `mayFollowUser` looks only at the session's paths | With such a role, `$user` on any path that the analysis meets stands for every schema |
 | Its block's own DDL, if that was rolled back | The catalog never shows that DDL. After a commit the session was pinned | DDL that is not inert counts as a computed path |
-| An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` did not call `runsAsOwner` | It does |
+| An exclusion constraint that PostgreSQL 15 builds as the table's owner | `ALTER TABLE` did not count the owner's schema | It counts each schema that is named for a role and that the session may use. At first it counted private ones too, which pinned an `ADD COLUMN` |
 
 So such sessions are pinned by a namesake that is not understood in any schema that they may use. Others pay nothing.
 The login's own role lost its lock too, straight after its renaming, until the proxy had looked the login up again. Its name now also comes from the catalog, which DDL brings up to date.
