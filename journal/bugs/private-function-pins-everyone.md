@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`, `user_renamed_elsewhere_loses_its_lock`; fixed: `user_just_renamed_loses_its_lock`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
+Cases: `open_schema_pins_a_computed_path`, `user_renamed_elsewhere_loses_its_lock`; fixed: `private_namesake_pins_alter_table`, `user_just_renamed_loses_its_lock`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
