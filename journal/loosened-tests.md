@@ -255,3 +255,17 @@ Judged by a reviewer of the tests, a model.
 | The mutant of `placeholder.go` names `results[1]` | As strict | It is the same change to the same line, which the shorter text no longer named alone |
 | `TestTheDrillsHoldersAndListenersGoOn` is new | Weak | It excuses one failover in four, and any at which other work waited 250 ms. But a claim that fails can itself cause that wait, as it did at a database's connection limit |
 | `trigger_state_lost_with_a_commits_reply` thaws the senders only once the terminated commit has stopped waiting | As strict, by reading | No check changed, and every run now has the lost reply that it is about. Before, the standbys could answer first, so that the terminate met a later moment. That this caused its two failures in 20 is likely, and was not shown |
+
+## The last fixes, from 8eb32a29 to 533398d2
+
+Judged by a reviewer of the tests, a model. The runs were on three overloaded cores, and are too few to rule out a rare failure.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `FreezeAtRest` replaces a bare `SIGSTOP` in `pace_test.go`, `adopt_test.go`, `server_test.go`, `slots_test.go`, `clients_test.go` and `patroni_test.go`, and `StopSenders` stops in the same way | As strict; a little less is tested | No check or limit changed, and it now waits until the process stands still. A stop with a lock in shared memory is no longer met by chance, but none of these tests is about that. The loop in `pace_test.go` still stops replay anywhere. The three tests of `internal/agent/postgres` passed 4 of 4, and that of `clients_test.go` 3 of 3. The rest was only read |
+| `cast_changed_without_the_trigger` and `domain_changed_without_the_trigger` wait for the trigger's drop before their DDL | As strict | The same wait, earlier. It is not empty: the trigger was there at 6 of 6 starts. Their DDL no longer meets that drop, which they were not about. The first takes 40 s, and once passed the 120 s of a tester's runner under overload. CI allows 360 s |
+| `sight_test.go` and `giventext_test.go` have more lines, and `fates_test.go` a new field | Stricter | Each old line and its answer stay |
+| `commits_xid_finds_no_rows` moved to the fixed ones | Stricter | It also checks `full_xid`. It passed 2 of 2 |
+| `clean_dump_stops_the_cluster` moved to the fixed ones | As strict | Only its text changed. Its 15 s now binds CI, but begins after the restore, and it passed 4 of 4 |
+| `terminates_test.go` came and went with the reverted write-off, as did a new text of `worker_dies_after_a_failover` | No change | The case is as it was, and open |
+| The new `anchor_test.go`, `loginrights_test.go` and eight other fixed cases | No unsteady step found | The first passed 4 of 4, the second 3 of 3, and each case at least once. `user_just_renamed_loses_its_lock` is the slowest, at 57 s |
