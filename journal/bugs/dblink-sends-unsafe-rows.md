@@ -1,7 +1,7 @@
 # A statement could send another server rows that a failover then lost
 
-Status: fixed
-Cases: `dblink_sends_unsafe_rows`, D17
+Status: partly fixed
+Cases: `dblink_sends_unsafe_rows`, D17, `copy_passes_on_a_lost_commit` (open)
 
 **Found by** the developers, and since reproduced. Under a flood of single writes, a statement copied a table by dblink. After a failover the cluster lacked 23 of those rows.
 
