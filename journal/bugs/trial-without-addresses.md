@@ -1,7 +1,7 @@
 # A trial with its source's secret is not noticed if the backup lists no addresses
 
-Status: fixed
-Cases: `trial_without_addresses_takes_rows`
+Status: partly fixed
+Cases: `trial_without_addresses_takes_rows`, `trial_in_place_takes_the_archive` (open)
 
 **Found by** the developers. The trial's subscription confirmed a row, and the real cluster went on without it.
 
