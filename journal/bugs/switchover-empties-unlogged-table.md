@@ -1,7 +1,7 @@
 # A planned switchover emptied unlogged tables
 
-Status: fixed
-Cases: `switchover_empties_unlogged_table`, K63
+Status: partly fixed
+Cases: `switchover_empties_unlogged_table`, K63, `switchover_empties_a_direct_row` (open)
 
 **Found by** a reviewer of the tests, a model. `holdfast switchover` succeeded on a healthy primary, and the rows were gone.
 
