@@ -1,7 +1,7 @@
 # Under Patroni, a hole in the archive was forgotten
 
-Status: fixed
-Cases: `patroni_forgets_archive_hole`
+Status: partly fixed
+Cases: `patroni_forgets_archive_hole`, `patroni_copied_standby_leaves_hole` (open)
 
 **Found by** the tester of the operator's tools, a model. A standby that had been copied anew during an outage of the archive was promoted. A restore had 0 of 6 commits, and the warning went at the agent's restart.
 
