@@ -1,7 +1,7 @@
 # What is done on a direct connection can be shown, and then lost
 
-Status: fixed
-Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14
+Status: partly fixed
+Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14, `silenced_log_shows_a_commit` (open)
 
 **Found by** the developers, and since reproduced. A direct connection cancelled a commit's wait for the standbys. A client of a proxy counted the row, and the failover lost it. An `ALTER SYSTEM` that the server had answered was lost too.
 
@@ -34,5 +34,7 @@ Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine a
 **The second** has [an entry of its own](direct-alter-system-lost.md).
 
 **Fix, for the first.** The server logs a warning before it shows the commit, and [a gate on its log](../log-gate.md) holds the backend there until the quorum has it. A direct connection's own `synchronous_commit = off` stays outside the promises.
+
+**Also left.** A superuser who silences the log keeps that warning from the gate.
 
 **Test.** `TestACommitWhoseWaitIsCutStaysHiddenUntilTheQuorumHasIt` and `TestTheGateIsWokenOrTakesItsServerDown` in `internal/agent/postgres`.
