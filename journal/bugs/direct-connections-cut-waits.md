@@ -1,7 +1,7 @@
 # What is done on a direct connection can be shown, and then lost
 
 Status: partly fixed
-Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14, `silenced_log_shows_a_commit` (open)
+Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14, `silenced_log_shows_a_commit` (open), `direct_reader_sees_a_lost_commit` (open)
 
 **Found by** the developers, and since reproduced. A direct connection cancelled a commit's wait for the standbys. A client of a proxy counted the row, and the failover lost it. An `ALTER SYSTEM` that the server had answered was lost too.
 
@@ -36,5 +36,7 @@ Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine a
 **Fix, for the first.** The server logs a warning before it shows the commit, and [a gate on its log](../log-gate.md) holds the backend there until the quorum has it. A direct connection's own `synchronous_commit = off` stays outside the promises.
 
 **Also left.** A superuser who silences the log keeps that warning from the gate.
+
+**Left.** A direct reader sees a commit before it is safe while [the mode](../../docs/commit-mode.md#limits) is `async`.
 
 **Test.** `TestACommitWhoseWaitIsCutStaysHiddenUntilTheQuorumHasIt` and `TestTheGateIsWokenOrTakesItsServerDown` in `internal/agent/postgres`.
