@@ -1,7 +1,7 @@
 # A consumer with a standby's name counted in the quorum
 
-Status: fixed
-Cases: `consumer_counts_as_standby`
+Status: partly fixed
+Cases: `consumer_counts_as_standby`, `patroni_namesake_counts_as_standby` (open)
 
 **Found by** a reviewer of the code, a model. A commit was acknowledged while both standbys stalled, and lost.
 
