@@ -1,7 +1,7 @@
 # Under Patroni, a direct consumer could stream before its slot is judged
 
-Status: fixed
-Cases: `patroni_direct_consumer_has_gap`
+Status: partly fixed
+Cases: `patroni_direct_consumer_has_gap`, `patroni_unseen_slot_skips_commits` (open)
 
 **Found by** a model, while it fixed [the gap in a permanent slot's stream](patroni-slot-skips-commits.md).
 
@@ -20,5 +20,7 @@ The case took only "does not exist" for a clear error, and now takes this refusa
 **Cost.** After a switchover or a restart, direct consumers get 42501, and can make no slot, until the agent runs and Patroni has named a standby. Other decoding on such a standby needs the setting on its role. The bar outlasts the agents. Ten small queries a second.
 
 **Left.** Older minor releases have the window as before, and so has a role with a value of its own.
+
+**Also left.** A standby that is promoted before its agent has seen the slot.
 
 **Tests.** The case, and `TestNoConsumerBeginsBeforeItsSlotIsJudged` in `test/patroni`.
