@@ -1,6 +1,7 @@
 # A consumer that moved to a standby's slot of the same name missed commits
 
-Status: fixed
+Status: partly fixed
+Cases: `new_twin_slot_skips_commits` (open)
 
 **Found by** the fixer of [a consumer's gap at a failover](logical-slot-skips-commits.md), a model, by reading.
 
