@@ -1,7 +1,7 @@
 # A setting that no analysis named was lost
 
-Status: fixed
-Cases: `temporary_trigger_setting_lost`
+Status: partly fixed
+Cases: `temporary_trigger_setting_lost`, `setting_by_immutable_c_code` (open)
 
 **Found by** a reviewer of the code, a model. A temporary table's trigger set `app.batch`, and other backends gave the old value. The manual allowed the same for free text in dynamic SQL, and for C code behind an operator or a cast.
 
