@@ -1,7 +1,7 @@
 # A session was shown another's temporary schema
 
 Status: partly fixed
-Cases: `schemas_beside_anothers_temporary_one`; fixed: `view_shows_anothers_temporary_schema`
+Cases: `schemas_beside_anothers_temporary_one`, `join_shows_anothers_temporary_schema`; fixed: `view_shows_anothers_temporary_schema`
 
 **Found by** a tester, a model. After one session had made and dropped a temporary function, as Sequelize does, another got that schema from
 `pg_my_temp_schema()`, `current_schemas(true)` and `pg_is_other_temp_schema()`. The schema was empty.
