@@ -1,7 +1,7 @@
 # A cancel spared a request that its proxy read late
 
 Status: partly fixed
-Cases: `cancel_lost_beside_a_paused_proxy`, `late_cancel_behind_more_input` (open)
+Cases: `cancel_lost_beside_a_paused_proxy`, `late_cancel_behind_more_input` (open), `cancel_through_a_cut_off_proxy` (open)
 
 **Found by** the tester of the core, a model. A write was sent to a paused proxy, and cancelled through another. It ran and committed.
 
