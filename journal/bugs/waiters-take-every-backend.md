@@ -1,7 +1,7 @@
 # Statements that wait for a table's lock took every backend
 
 Status: partly fixed
-Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write`, `table_lock_takes_every_backend`, K24, D35, `reads_of_a_locked_table_take_every_backend` (open)
+Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write`, `table_lock_takes_every_backend`, K24, D35, `reads_of_a_locked_table_take_every_backend` (open), `slow_writes_to_a_locked_table_take_every_backend` (open)
 
 **Found by** the developers and by a review of commit 3599dc4. Twenty different writes to a locked table, on a budget of 16, gave a write to another table 53300.
 
