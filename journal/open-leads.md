@@ -37,6 +37,13 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A lone read of custom settings got 53300 after 10.06 s, and another 57P03 after 10.04 s, as a majority came back | Twice in one outage, beside a load average of 170 | The checker ran at most 50 ms late. The proxies' lateness was not measured |
 | A keeper ended a worker as hung, with no fault aimed at it | Twice in one run, beside a load average of 270 | One was in the garbage collector's pause. The other's event loop was running, and left no stack |
 | A batch with `SAVEPOINT` outside a block, and then a Parse, gets 08007 at a failover | Twice | Nothing can have committed |
+| DDL gets XX000, "cache lookup failed for function", if it runs just as the agent drops the event trigger for `holdfast.event_trigger = off` | 1 of 40 drops beside constant DDL | [Two cases met it](rare-failures.md). It is PostgreSQL's race, and the statement can be run again |
+| After temporary DDL and a change of `DateStyle`, a prepared date constant kept its first meaning, where PostgreSQL apparently parses it again | 2 of about 760 random sessions | One was tried on 92502c0, which does the same |
+| A renaming of `holdfast_agent` is not undone if another role takes that name first | By reading | The manual says not to |
+| An upgrade from e453cbd had 57P03, and a failover 31 s after the primary's SIGUSR2 | Once in eight, at a load average of 250 | It was stopped before its data was checked |
+| In `old_log_hides_truncation` the node took 19.4 s to come back, where 25 s are allowed | Once, beside load. 27 other runs took 1.3 to 3.0 s | Nothing |
+| `holdfast check` failed with 42704 beside `DROP DATABASE`. It reports an error for a database in `MULE_INTERNAL`, and for an unlogged table whose name is not UTF-8. It gives the wrong reason for an invalidated slot | Seen | The first is probably the audit's query of collations |
+| `holdfast commits` took 20 to 25 s behind a log record of 60 MB | Seen | Nothing |
 
 Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; one SIGUSR2 that started two upgrades, in 8 tries; 40001 for a key violation at `SET CONSTRAINTS`;
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
