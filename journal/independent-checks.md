@@ -139,7 +139,7 @@ A tester of the operator's tools, a model, upgraded five clusters of e453cbd und
 ## Commit 8eb32a2, with narrower exemptions
 
 A further tester of the core, a model, held those four exemptions to the manual's conditions, and gave the compared sessions policies, partitions, migrations, encodings and large values.
-It also allowed three things that the manual or the README lists: 08007 for a computed table name beside free text, a lock's unknown count after code, and the known cases of 55000. Nobody has reviewed those changes.
+It also allowed three things that the manual or the README lists: 08007 for a computed table name beside free text, a lock's unknown count after code, and the known cases of 55000. Those three [were reviewed later](#the-three-newest-exemptions).
 
 | Nodes | PostgreSQL | Faults | Failovers | Acknowledged writes | The checker's worst lateness | Violations | Of those, about time |
 |---|---|---|---|---|---|---|---|
@@ -155,3 +155,37 @@ Other work shared the cores, at a load average of up to 280 in the last three ru
 278 were errors that came before 9 s, probably because a starved proxy refuses up to 2 s early. Some were of pipelined requests, whose time behind a running one [does not count](bugs/pipelined-requests-wait-in-turn.md). Two are [a lead](open-leads.md).
 The other 17 were 3 cancels through a proxy that was cut off, 11 replies at a worker's death that [keeper.md](../docs/keeper.md) allows, 2 documented refusals to reset a startup value, and a `lock_timeout` behind the load's own DDL.
 At a third of the usual load, a lying proxy tripped 51 of the 60 checks that it aims at.
+
+## Commit 533398d, on cores of its own
+
+A new tester, a model, repeated the two runs of 1a828d4 side by side, with the same faults and seeds and the checker of 8eb32a2. They had nine and eleven cores, which were 28% and 31% idle, and never under 5% for a second.
+
+| Nodes | PostgreSQL | Faults | Failovers | Transactions | Acknowledged writes | The checker's worst lateness | Longest request | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 18 | 60 | 36 | 350,078 | 205,367 | 72 ms | 9.74 s | 7 |
+| 7, in zones | 15 | 46 | 32 | 188,775 | 106,130 | 202 ms | 10.28 s | 8 |
+
+No acknowledged write was lost or doubled, no read was stale, and none of 556 57P03s came early. The limit of 10 s held for all but six of 814,801 requests. Both runs failed, and one showed a wrong answer.
+
+| Violations | Cause |
+|---|---|
+| 1 chained transaction was read committed in place of repeatable read | [A new bug](open-leads.md#bugs-that-repeat-and-have-no-case-yet), which needs no fault |
+| 1 of 25001, for `BEGIN` with a level after a Describe | [Another](open-leads.md#bugs-that-repeat-and-have-no-case-yet) |
+| 6 requests were answered after 10.03 to 10.28 s | Each was second to fourth in one of two pipelines that met an outage of 9.2 s. The first requests ended after 9.5 and 9.7 s, and [time behind those does not count](bugs/pipelined-requests-wait-in-turn.md). P7 does not say so. The checker was at most 36 ms late then |
+| 4 lone writes got 40001 at a worker's death | The known `worker_dies_after_a_failover`, by their message and a failover in the 11 s before |
+| 2 lost cancels | The known `cancel_through_a_cut_off_proxy` |
+| 1 of 08006, for temporary tables, locks and cursors | The session's previous request had a `CREATE TEMP TABLE ... ON COMMIT DROP`, and got 08007 while the standbys were frozen. Probably the proxy could not read back what it had left. The checker allows that error only to other kinds of client |
+
+The runs had no staged scenarios, and the one on seven nodes examined no change stream.
+
+### The three newest exemptions
+
+None touches a check of stored rows or stale reads. Each is wider than the manual.
+
+| Exemption | Verdict | Uses in these runs |
+|---|---|---|
+| 08007 after a computed table name | The manual allows it where a trigger splices free text, or the database has something with outside effects. The checker's schema has no such trigger, and a write by `%I` beside an unused function with free text got no 08007 in one try. So the earlier 08007s of such writes are unexplained. It also hides that `table_to_xml` gets 08007 with no free text at all | None: the runs did not send those statements |
+| 08006 for a lock's unknown count | It asks only for a failover, and for the text of such a call earlier in the session, even if that was only prepared. It does not ask that the statement may free a lock. It also covers `function_spoils_a_locks_count`, which is a bug | 1, for a function that frees a lock, after free text |
+| The known 55000s | They are the README's bugs, and no promise allows them. Any DDL or `setval` excuses every later 55000 of `lastval` in its session, even after a new draw. The one for an unset setting needs the exact message, but any DDL counts as its cause | 3 for `lastval` and 9 for a setting, not traced singly |
+
+The last two are only noted, so the counts of violations above leave out those 13 errors.

@@ -36,6 +36,8 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `scripts/demo` failed, as its clients never worked off their backlog. P1 to P7 held | Once, on 18 cores that ran about 20 other clusters | It passed minutes later, with those gone |
 | A lone read of custom settings got 53300 after 10.06 s, and another 57P03 after 10.04 s, as a majority came back | Twice in one outage, beside a load average of 170 | The checker ran at most 50 ms late. The proxies' lateness was not measured |
 | A keeper ended a worker as hung, with no fault aimed at it | Twice in one run, beside a load average of 270 | One was in the garbage collector's pause. The other's event loop was running, and left no stack |
+| Pipelined requests are answered after up to 10.28 s, when a primary comes just before their limit | Six, in one outage of 9.2 s, on cores that were not starved | [Time behind an earlier request does not count](bugs/pipelined-requests-wait-in-turn.md), which P7 does not say |
+| A write by `format('update %I ...')` gets 08007 at a failover, with no trigger that splices free text | At least twice in random sessions, on 8eb32a2 | One try beside an unused function with free text did not repeat it. The checker now exempts it |
 | A batch with `SAVEPOINT` outside a block, and then a Parse, gets 08007 at a failover | Twice | Nothing can have committed |
 | DDL gets XX000, "cache lookup failed for function", if it runs just as the agent drops the event trigger for `holdfast.event_trigger = off` | 1 of 40 drops beside constant DDL | [Two cases met it](rare-failures.md). It is PostgreSQL's race, and the statement can be run again |
 | After temporary DDL and a change of `DateStyle`, a prepared date constant kept its first meaning, where PostgreSQL apparently parses it again | 2 of about 760 random sessions | One was tried on 92502c0, which does the same |
@@ -49,6 +51,24 @@ Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; o
 40001 under a short `statement_timeout` beside DDL on 15; psqlODBC's HY000.
 
 Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables.
+
+## Bugs that repeat and have no case yet
+
+A tester, a model, found these in [the last check of clients' records](independent-checks.md#commit-533398d-on-cores-of-its-own). Each showed in two runs of two on 533398d, on PostgreSQL 15 and on 18. No fix was tried.
+
+**`AND CHAIN` silently forgets what `SET TRANSACTION` chose.** This is a wrong answer, and needs no fault. Commit e453cbd has it too.
+
+1. Table `t` is referenced by a deferred foreign key. A block runs `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ`, an upsert into `t`, and `SAVEPOINT a`.
+2. One batch of the extended protocol has an insert that fails, and then `COMMIT`, which the server skips.
+3. After `ROLLBACK AND CHAIN` the level is read committed. Directly it is repeatable read, as it is through a proxy if the batch has no `COMMIT`.
+
+In one run each, `ROLLBACK TO a` and `COMMIT AND CHAIN` lost `SERIALIZABLE`, and a chain lost `READ ONLY`, so that a write succeeded. A level that `BEGIN` gives is kept.
+By the source, the skipped `COMMIT` leaves `firedDeferred` set. `commit` in `internal/relay/commit.go` then leaves out `readChain`, and `rechain` keeps the block's plain `BEGIN`.
+
+**A Describe bars an isolation level.** After `PREPARE p AS SELECT 1 FROM t`, a batch that describes `p` and runs `BEGIN ISOLATION LEVEL REPEATABLE READ` can get 25001.
+It passes directly, and if the Describe has its own Sync. Probably the proxy first parses `p` on a backend that lacks it, which takes a snapshot. Commit e453cbd did it in one run of two.
+
+**`table_to_xml` of a plain table gets 08007** if a failover interrupts it, where `query_to_xml` does not. `internal/effects/builtins.go` always counts it as acting outside its transaction, which the manual does not say. Commit e453cbd does the same.
 
 ## Tests that failed without a known cause
 
