@@ -169,8 +169,8 @@ No acknowledged write was lost or doubled, no read was stale, and none of 556 57
 
 | Violations | Cause |
 |---|---|
-| 1 chained transaction was read committed in place of repeatable read | [A new bug](open-leads.md#bugs-that-repeat-and-have-no-case-yet), which needs no fault |
-| 1 of 25001, for `BEGIN` with a level after a Describe | [Another](open-leads.md#bugs-that-repeat-and-have-no-case-yet) |
+| 1 chained transaction was read committed in place of repeatable read | [A new bug](bugs/chain-forgets-its-level.md), which needs no fault and was then fixed |
+| 1 of 25001, for `BEGIN` with a level after a Describe | [Another](bugs/describe-bars-an-isolation-level.md) |
 | 6 requests were answered after 10.03 to 10.28 s | Each was second to fourth in one of two pipelines that met an outage of 9.2 s. The first requests ended after 9.5 and 9.7 s, and [time behind those does not count](bugs/pipelined-requests-wait-in-turn.md). P7 does not say so. The checker was at most 36 ms late then |
 | 4 lone writes got 40001 at a worker's death | The known `worker_dies_after_a_failover`, by their message and a failover in the 11 s before |
 | 2 lost cancels | The known `cancel_through_a_cut_off_proxy` |

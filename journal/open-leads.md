@@ -52,24 +52,6 @@ Not reproduced: consumers stuck on seven nodes, in over 45 changes of primary; o
 
 Not tried: held cursors under load at a failover; an orphaned backend's advisory lock without the gate; stalled disks under the log and the tables.
 
-## Bugs that repeat and have no case yet
-
-A tester, a model, found these in [the last check of clients' records](independent-checks.md#commit-533398d-on-cores-of-its-own). Each showed in two runs of two on 533398d, on PostgreSQL 15 and on 18. No fix was tried.
-
-**`AND CHAIN` silently forgets what `SET TRANSACTION` chose.** This is a wrong answer, and needs no fault. Commit e453cbd has it too.
-
-1. Table `t` is referenced by a deferred foreign key. A block runs `SET TRANSACTION ISOLATION LEVEL REPEATABLE READ`, an upsert into `t`, and `SAVEPOINT a`.
-2. One batch of the extended protocol has an insert that fails, and then `COMMIT`, which the server skips.
-3. After `ROLLBACK AND CHAIN` the level is read committed. Directly it is repeatable read, as it is through a proxy if the batch has no `COMMIT`.
-
-In one run each, `ROLLBACK TO a` and `COMMIT AND CHAIN` lost `SERIALIZABLE`, and a chain lost `READ ONLY`, so that a write succeeded. A level that `BEGIN` gives is kept.
-By the source, the skipped `COMMIT` leaves `firedDeferred` set. `commit` in `internal/relay/commit.go` then leaves out `readChain`, and `rechain` keeps the block's plain `BEGIN`.
-
-**A Describe bars an isolation level.** After `PREPARE p AS SELECT 1 FROM t`, a batch that describes `p` and runs `BEGIN ISOLATION LEVEL REPEATABLE READ` can get 25001.
-It passes directly, and if the Describe has its own Sync. Probably the proxy first parses `p` on a backend that lacks it, which takes a snapshot. Commit e453cbd did it in one run of two.
-
-**`table_to_xml` of a plain table gets 08007** if a failover interrupts it, where `query_to_xml` does not. `internal/effects/builtins.go` always counts it as acting outside its transaction, which the manual does not say. Commit e453cbd does the same.
-
 ## Tests that failed without a known cause
 
 All failed at 4e78ca2, in one run at the lowest priority beside a load average of 300 to 440. Starvation is likely, but was not measured for any of them, and a later pass does not show it.

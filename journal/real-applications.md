@@ -70,6 +70,16 @@ Miniflux's losses looked like a fault of the fixes. With only Miniflux and River
 So they were probably late replays, but why Miniflux's were the late ones is not known. A run of 92502c0 takes 10 to 25 s longer. In the short runs about half of that is in installing the programs.
 That is why three earlier runs of aae0f60 passed a limit of 170 s, which e453cbd kept by 3 to 16 s. In two of those three of e453cbd, MediaWiki met its own race and got 23505.
 
+Three more runs each, of e453cbd and 533398d, had the cores kept waiting for at most 16 s. The totals of rescued transactions were not kept.
+
+| | e453cbd | 533398d |
+|---|---|---|
+| Transactions that had written and were not rescued | 0, 0, 0 | 6, 0, 2, all Miniflux's with `locks_lost` |
+| Miniflux's requests | 400, 355, 387 | 171, 190, 119 |
+| Longest wait, s | 1.5, 1.7, 1.5 | 2.5, 1.8, 2.2 |
+
+No audited write was wrong. Miniflux's tables have enum columns, so [each of its statements waits for the agent](bugs/enum-column-slows-every-statement.md). That probably makes its replays late too, which was not shown.
+
 The thirteen clients of `TestClientsWorkAcrossAFailover` ran four times on one cluster, with no fault, twice for each build. One Python client fails from its second round on, with either build.
 
 | Commit | Pinned at the gate | Backends opened | Replaced |

@@ -261,6 +261,9 @@ func (s *Session) settle() {
 func (s *Session) stayInBlock() {
 	w := s.w
 	w.drain, w.closedBy, w.epilogue = false, nil, notSent
+	if w.backendStatus == wire.Failed {
+		w.own &^= firedDeferred // the server has skipped that, or a rollback to a savepoint will undo it
+	}
 	w.commit.InBlock(w.backendStatus == wire.Failed)
 	w.noteAnswered()
 	w.values.Answered()
