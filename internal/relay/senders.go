@@ -42,7 +42,7 @@ func (s *Session) endNotifications() {
 	if !s.w.signed {
 		return
 	}
-	if s.w.flags&effects.Deferred != 0 {
+	if s.w.flags&effects.Deferred != 0 && !s.w.leavesDeferred() {
 		s.run(sqlFireDeferred, closing)
 	}
 	if record := s.copiesRecord(); record != nil {
