@@ -189,3 +189,24 @@ None touches a check of stored rows or stale reads. Each is wider than the manua
 | The known 55000s | They are the README's bugs, and no promise allows them. Any DDL or `setval` excuses every later 55000 of `lastval` in its session, even after a new draw. The one for an unset setting needs the exact message, but any DDL counts as its cause | 3 for `lastval` and 9 for a setting, not traced singly |
 
 The last two are only noted, so the counts of violations above leave out those 13 errors.
+
+## The last checks of the operator's paths
+
+A tester, a model, upgraded four clusters of e453cbd under load to d17cdb0, on PostgreSQL 15 and 18 and on the built-in engine. None of 28,390 acknowledged rows was lost, no client got an error, and the longest wait was 0.56 s.
+Data of 3599dc4 opened whole in four runs of four. The same tester compared 2,600 random scripts of deferred triggers and savepoints with a direct connection. Three differed, all by [one bug](bugs/notify-hastens-deferred-checks.md).
+Its fix is the only later change to the product, and none of these checks was repeated on it.
+
+The owner's 267 cases ran on 533398d, ten at a time on eight cores, which overloaded them. 237 passed.
+
+| Others | Why |
+|---|---|
+| `currval_with_many_tenants` failed | It is a known issue |
+| `many_local_settings_stall` and `switchover_with_long_transaction` failed | Each passed a limit on time. Starvation is likely, and was not measured |
+| 19 could not start their cluster | Its ports were taken, probably by that of a case which had been ended at its limit |
+| Three lacked a program | |
+| Five reached no verdict | Two passed their 120 s, two failed directly, and one missed its race |
+
+Those 26 that are not known and lack no program then passed on dbece25, two at a time or alone. From a fresh clone of that commit `scripts/demo` passed on each engine, and the Debian package's program ran the demo outside the checkout.
+
+In a crash under 40,000 sessions, with the builds in turn on an idle machine, the longest wait was 117, 137 and 117 ms on d17cdb0, and 119 and 104 ms on e453cbd. Each is the median of a run's crashes, and the worst were 142 and 237 ms.
+A third run of e453cbd was ended at its limit of 110 s, with no figures. The primary's CPU time was not measured again.
