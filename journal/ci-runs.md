@@ -29,6 +29,8 @@ Each failure of a whole run, with its cause. [Rare failures](rare-failures.md) h
 | 13 | f053f57 | `TestTheAgentWaitsForACommitThatIsRemovingFiles/pg15` | The test: it stops a backend at an arbitrary moment, this time evidently with a spinlock held. Its own look then waited, until the server panicked over that lock | A round that takes 10 s thaws the backend, and does not count. It passed 20 runs beside load, though none forced the thaw. A reviewer, a model, found it as strict, and that it fails without the agent's wait |
 | 14 | 8eb32a2 | `database_limit_starves_its_last_client`, in its direct control | The product: [the agent's visit to a new database took the last place](bugs/own-connections-take-a-limits-places.md) | It visits as a WAL sender |
 
+Run 17, of dbece25, passed in 35 minutes. Of the open cases, 84 showed their bug, 0 passed unexpectedly and 0 reached no verdict. Only the journal has changed since.
+
 Run 16, of d17cdb0, was stopped after 25 minutes with no failure, so that the next could test [a later fix](bugs/notify-hastens-deferred-checks.md).
 
 Run 15, of 533398d, passed in 36 minutes. Of the 65 open cases, all but `stalled_standby_leaves_no_primary` showed their bug. Nothing had been done to fix that one, so it stays open.
