@@ -55,6 +55,7 @@ type Cut struct {
 	disarmed  bool
 	link      *link          // the one that stopped
 	carriers  map[*link]bool // those that have carried the tag
+	carried   []string       // the writes that held it
 }
 
 type link struct {
@@ -144,6 +145,13 @@ func (c *Cut) Carriers() int {
 	c.tap.mu.Lock()
 	defer c.tap.mu.Unlock()
 	return len(c.carriers)
+}
+
+// Carried shows the last writes that held the tag, and when and where each went.
+func (c *Cut) Carried() string {
+	c.tap.mu.Lock()
+	defer c.tap.mu.Unlock()
+	return strings.Join(c.carried, "\n")
 }
 
 // settling lets the server act on what has passed before its connection ends.
@@ -290,6 +298,8 @@ func (t *Tap) admit(l *link, direction Direction, messages []byte) int {
 	if direction == ToServer && t.tagged != nil {
 		if cut := t.tagged[string(tagPattern.Find(messages))]; cut != nil {
 			cut.carriers[l] = true
+			cut.carried = append(cut.carried[max(0, len(cut.carried)-3):],
+				fmt.Sprintf("%s, from %s to %s: %.4000q", time.Now().Format(time.StampMilli), l.proxy.RemoteAddr(), l.server.RemoteAddr(), messages))
 			l.cut = cut
 		}
 	}

@@ -205,17 +205,12 @@ func TestWorkOnAnotherServerIsNeverRepeated(t *testing.T) {
 			client.Exec(t, "begin", "insert into ledger values ('"+cut.Tag+"')", sql)
 			open, cuts = append(open, client), append(cuts, cut)
 		}
-		// A block may have moved to another backend ahead of its visit, but each has made exactly one.
 		wantRows(t, pgtest.Connect(t, remote.DSN), "Query select last_value from visits", fmt.Sprint(len(visits)))
-		var before []int
-		for _, cut := range cuts {
-			before = append(before, max(1, cut.Carriers()))
-		}
 		cluster.KillPrimary(t)
 		for i, client := range open {
 			replies, err := client.Do("Query commit")
-			if err != nil || !slices.Contains([]string{notReplayed, inDoubt, stateLost}, replies.Failure()) || cuts[i].Carriers() != before[i] {
-				t.Errorf("%s: sent on %d connections: %v\n%s", visits[i], cuts[i].Carriers(), err, replies)
+			if err != nil || !slices.Contains([]string{notReplayed, inDoubt, stateLost}, replies.Failure()) || cuts[i].Carriers() != 1 {
+				t.Errorf("%s: sent on %d connections: %v\n%s\n%s", visits[i], cuts[i].Carriers(), err, replies, cuts[i].Carried())
 			}
 		}
 		for _, sql := range visits {
