@@ -26,3 +26,16 @@ func TestAHistoryFileKeepsTheReasonOfARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAHistoryFileIsSpeltAsItsServerWritesIt(t *testing.T) {
+	history := cluster.History{{Epoch: 1}, {Epoch: 2, Start: 0x3000158}, {Epoch: 4, Start: 0x1_0000_00A0}}
+	for version, want := range map[int]string{
+		18: "1\t0/3000158\tno recovery target specified\n\n2\t1/A0\tno recovery target specified\n",
+		19: "1\t0/03000158\tno recovery target specified\n\n2\t1/000000A0\tno recovery target specified\n",
+	} {
+		s := &Server{opts: engine.Options{DataDir: t.TempDir()}, tools: tools{version: version}}
+		if got := string(s.historyText(history, 2)); got != want {
+			t.Errorf("PostgreSQL %d gets %q, want %q", version, got, want)
+		}
+	}
+}

@@ -113,10 +113,18 @@ func (s *Server) historyText(history cluster.History, i int) []byte {
 	text, _, _ := bytes.Cut(known, start(i))
 	for j := range i {
 		if !bytes.Contains(text, start(j)) {
-			text = fmt.Appendf(text, "%s%s\tno recovery target specified\n", start(j), history[j+1].Start)
+			text = fmt.Appendf(text, "%s%s\tno recovery target specified\n", start(j), s.tools.spell(history[j+1].Start))
 		}
 	}
 	return text[1:]
+}
+
+// spell writes a position as the server does.
+func (t tools) spell(at cluster.LSN) string {
+	if t.version >= 19 {
+		return fmt.Sprintf("%X/%08X", uint32(at>>32), uint32(at))
+	}
+	return at.String()
 }
 
 // dropUnreachedTimelines removes the history files of epochs that a stopped
