@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/logicalslot"
 	"holdfast/internal/wait"
 )
 
@@ -26,7 +27,7 @@ const (
 	noPlugin = "holdfast_judges_the_slots_first"
 
 	// pluginsQuery gives null where nothing is decoded, and in a minor release without the setting.
-	pluginsQuery = `select case when current_setting('wal_level') = 'logical' then current_setting('` + pluginSetting + `', true) end, pg_is_in_recovery(),
+	pluginsQuery = `select case when ` + logicalslot.Possible + ` then current_setting('` + pluginSetting + `', true) end, pg_is_in_recovery(),
   exists (select from pg_replication_slots s where to_jsonb(s) @> '{"synced": true}'),
   exists (select from pg_stat_get_wal_senders() w, pg_stat_get_activity(w.pid) a where a.datid is null)`
 	storedPlugins = `select (select setting from pg_file_settings where name = '` + pluginSetting + `' and sourcefile like '%/postgresql.auto.conf' order by seqno desc limit 1)`

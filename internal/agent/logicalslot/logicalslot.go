@@ -17,6 +17,9 @@ import (
 	"holdfast/internal/wait"
 )
 
+// Possible is true of a server that can have logical slots before its next start. From PostgreSQL 19 on, the first one raises effective_wal_level.
+const Possible = `(current_setting('wal_level') = 'logical' or current_setting('effective_wal_level', true) is not null)`
+
 // A temporary slot goes with its connection, so nobody resumes on it.
 const dropQuery = `select slot_name::text, not active,
   case when active then pg_terminate_backend(active_pid)::text else pg_drop_replication_slot(slot_name)::text end

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/logicalslot"
 	"holdfast/internal/cluster"
 	"holdfast/internal/wait"
 )
@@ -46,7 +47,7 @@ select array(select slot_name from wanted),
        (select count(pg_replication_origin_drop(roname)::text) from ` + listed + ` where roname not in (select entry from wanted)),
        (select count(pg_replication_origin_create(entry)) from wanted where entry not in (select roname from pg_replication_origin))`
 
-	slotStateQuery = `select current_setting('wal_level') = 'logical', pg_is_in_recovery(),
+	slotStateQuery = `select ` + logicalslot.Possible + `, pg_is_in_recovery(),
   exists (select from pg_replication_slots where failover or synced and pg_is_in_recovery())
   or exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot '))`
 )
@@ -59,6 +60,7 @@ type failoverKeeper struct {
 	admitting atomic.Bool // see admitConsumers
 	bounding  atomic.Bool // see boundSlots
 	needless  atomic.Bool // the instance decodes nothing
+	hadGate   atomic.Bool // when Status first saw the instance
 	copies    atomic.Pointer[copyState]
 	syncing   atomic.Pointer[context.CancelFunc] // see interruptSync
 
@@ -95,6 +97,7 @@ func (s *Server) tendFailoverSlots(status *cluster.Status, instance string, stan
 		k.instance = instance
 		k.copies.Store(nil)
 		k.needless.Store(false)
+		k.hadGate.Store(loggate.Above(s.process.PID()) != 0)
 		go s.watchFailoverSlots(ctx, instance)
 	}
 	if standby && !s.opts.ForReports {
@@ -182,7 +185,11 @@ func (s *Server) relist(ctx context.Context, conn *session) error {
 	}
 	known := s.slotsWith(listedMark)
 	isKnown := func(slot string) bool { return slices.Contains(known, slot) }
-	some := len(names) > 0 && s.Ungated() == ""
+	gated, err := s.holdsConsumers()
+	if err != nil {
+		return err
+	}
+	some := len(names) > 0 && gated
 	if some {
 		if err := cmp.Or(s.holdConsumers(), s.addMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
 			return err
@@ -192,6 +199,19 @@ func (s *Server) relist(ctx context.Context, conn *session) error {
 		return err
 	}
 	return s.changeMarks(seenMark, listedMark, slices.DeleteFunc(names, isKnown))
+}
+
+var errDying = errors.New("the server is ending with its gate")
+
+// holdsConsumers is false only of a server that goes on without a working gate. One whose gate has been killed is an orphan
+// until it has died too. It lets no consumer begin, so its listing stays true.
+func (s *Server) holdsConsumers() (bool, error) {
+	if s.Ungated() == "" {
+		return true, nil
+	} else if s.failover.hadGate.Load() && loggate.Above(s.process.PID()) == 0 {
+		return false, errDying
+	}
+	return false, nil
 }
 
 // inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.

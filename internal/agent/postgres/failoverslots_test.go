@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/cluster"
 	"holdfast/internal/testkit"
 )
@@ -112,4 +113,22 @@ func TestAnAbandonedSlotCannotFillTheDisk(t *testing.T) {
 		a.want("select wal_status from pg_replication_slots where slot_name = 'abandoned'", "lost")
 		a.await("current_setting('max_slot_wal_keep_size') = '64GB'")
 	})
+}
+
+// PostgreSQL 19 has effective_wal_level, and decodes from its first logical slot on. A function stands in for its settings.
+func TestSlotsAreWatchedWhereverOneCanBeMade(t *testing.T) {
+	t.Parallel()
+	conn := testkit.Connect(t, testkit.StartPostgres(t, 18, "wal_level=replica").DSN)
+	watched := func() (decodes bool) {
+		testkit.Must(t, conn.QueryRow(t.Context(), postgres.SlotStateQuery).Scan(&decodes, nil, nil))
+		return decodes
+	}
+	if watched() {
+		t.Error("a server that decodes nothing is watched")
+	}
+	_, err := conn.Exec(t.Context(), `set search_path = public, pg_catalog;
+		create function current_setting(text, bool) returns text return case $1 when 'effective_wal_level' then 'replica' end`)
+	if testkit.Must(t, err); !watched() {
+		t.Error("a server whose first slot would turn decoding on is not watched")
+	}
 }
