@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,10 +14,11 @@ import (
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
+	"holdfast/internal/wait"
 	"holdfast/internal/wire"
 )
 
-// A logical replication connection is passed to the primary as it is. It ends with that epoch or this process,
+// A logical replication connection goes to the primary, by the rules of consumer. It ends with that epoch or this process,
 // and its consumer connects again, since only the consumer knows how far it has come.
 
 const (
@@ -45,9 +44,27 @@ func (p *Proxy) tunnel(d *netloop.Dialogue, c *login.Client) {
 	defer context.AfterFunc(epoch, cancel)()
 	context.AfterFunc(ctx, func() { server.Conn.Close() })
 	defer context.AfterFunc(ctx, func() { d.Close() })()
-	if _, err := c.Conn.Write(greeting(server)); err == nil {
-		p.copyBothWays(ctx, d, c.Conn, server.Conn)
+	talk := &conversation{
+		ctx: ctx, client: c.Conn, server: server.Conn, sender: newSenderReader(server.Conn), out: greeting(server), status: wire.Idle,
+		awaitSafe: func() error { return p.awaitSafe(ctx, epoch) },
 	}
+	for _, param := range server.Params {
+		talk.reported.Set(param.Name, param.Value)
+	}
+	talk.replies = readReplies(ctx, d, talk.sender)
+	err = (&consumer{conversation: talk, table: firstSync{awaitCopies: p.agents.AwaitSlotCopies, log: p.log}}).serve()
+	p.log.Debug("replication connection ended", "address", d.RemoteAddr().String(), "reason", err)
+}
+
+// awaitSafe returns once no failover can lose what the primary of that epoch has shown by now.
+func (p *Proxy) awaitSafe(ctx, epoch context.Context) error {
+	var showing relay.Showing
+	for pause := 200 * time.Microsecond; !onLoop(p, func() bool { return p.relay.IsSafe(&showing) }); pause = min(2*pause, 20*time.Millisecond) {
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	return epoch.Err()
 }
 
 // dialSender also returns a context that ends with the primary's epoch.
@@ -95,10 +112,9 @@ func greeting(server *login.Server) []byte {
 	return out
 }
 
-// copyBothWays takes turns, since only the dialogue's own script may use the client's connection.
-func (p *Proxy) copyBothWays(ctx context.Context, d *netloop.Dialogue, client, server net.Conn) {
-	down := make(chan []byte, 1) // nil is the end
-	sender, table := newSenderReader(server), firstSync{awaitCopies: p.agents.AwaitSlotCopies, server: server, replies: down}
+// readReplies passes the server's output on in pieces, with nil for the end. The dialogue's reads give way to those.
+func readReplies(ctx context.Context, d *netloop.Dialogue, sender *senderReader) <-chan []byte {
+	down := make(chan []byte, 1)
 	go func() {
 		defer d.Wake()
 		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
@@ -121,25 +137,5 @@ func (p *Proxy) copyBothWays(ctx context.Context, d *netloop.Dialogue, client, s
 		}
 	}()
 	d.InterruptReads(func() bool { return len(down) > 0 })
-	for up := make([]byte, tunnelChunk); ; {
-		n, err := client.Read(up)
-		if err == nil {
-			if open, err := table.hold(ctx, commandIn(up[:n])); !open {
-				return
-			} else if err != nil {
-				p.log.Warn("a failover may strand a subscriber's first synchronization of a table", "error", err)
-			}
-			sender.noteCommand(up[:n])
-			_, err = server.Write(up[:n])
-		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			chunk := <-down
-			if chunk == nil {
-				return
-			}
-			_, err = client.Write(chunk)
-		}
-		if err != nil {
-			return
-		}
-	}
+	return down
 }
