@@ -48,7 +48,7 @@ func (s *Session) noteHeld(stopped bool) {
 	}
 }
 
-// of returns when the first of the last so many bytes came, or zero if that was before any that it knows of.
+// of returns when the first of the last so many bytes came, or longAgo if that was before any that it knows of.
 func (a *arrivals) of(unread int) time.Duration {
 	if unread -= a.latest.size; unread <= 0 {
 		return a.latest.at
@@ -58,7 +58,18 @@ func (a *arrivals) of(unread int) time.Duration {
 			return b.at
 		}
 	}
-	return 0
+	return longAgo
+}
+
+// longAgo is before the outage that any session can have inherited.
+const longAgo = -24 * time.Hour
+
+// outage is how long the client's requests have been without a primary. A short break does not end that.
+func (a *arrivals) outage(r *Relay) time.Duration {
+	if r.now-a.until >= 3*r.longWait() {
+		return 0
+	}
+	return a.behind + a.since
 }
 
 // beginRequest starts the clock of the request that the session has come to.
@@ -66,10 +77,7 @@ func (s *Session) beginRequest() {
 	r, w := s.r, s.w
 	w.began, w.due = r.now, 0 // a recovery that no request waited for may have left its deadline
 	a := &w.arrivals
-	came, outage := a.of(len(w.unread())), a.behind+a.since
-	if r.now-a.until >= 3*r.longWait() { // a shorter break does not end an outage
-		outage = 0
-	}
+	came, outage := a.of(len(w.unread())), a.outage(r)
 	if a.request, a.behind, a.since = w.began, max(0, min(outage, s.readyAt-came)), 0; r.serving() {
 		return
 	}

@@ -124,3 +124,38 @@ func TestAPipelinedRequestKeepsItsWaitOverAShortBreak(t *testing.T) {
 		}
 	}
 }
+
+func TestPipelinedRequestsWaitTogetherAcrossWorkers(t *testing.T) {
+	for _, request := range bothProtocols {
+		for _, deathEvery := range []int{13, 170, 350} {
+			w := newSimulation(t, 1, 1)
+			c, hold := w.newClient().keep(), w.relay.cfg.Hold
+			w.crash()
+			w.play(time.Second)
+			var sent []time.Duration // of the requests that have no answer
+			for step := range 1250 {
+				for i := 0; i < 3 && step%35 == 0; i++ {
+					sent = append(sent, w.now)
+					c.s.Receive(request)
+				}
+				if step%deathEvery == deathEvery-1 {
+					c.checkpoint()
+					c.inherit()
+				}
+				w.play(20 * time.Millisecond)
+				for msg := c.link.next(); msg != nil; msg = c.link.next() {
+					if msg[0] != wire.ErrorResponse {
+						continue
+					}
+					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != codeNoPrimary || waited < hold*9/10 {
+						t.Fatalf("with a death in %d steps: %s after %v", deathEvery, code, waited)
+					}
+					sent = sent[1:]
+				}
+				if waited := w.now - sent[0]; waited > hold {
+					t.Fatalf("with a death in %d steps: no answer after %v", deathEvery, waited)
+				}
+			}
+		}
+	}
+}

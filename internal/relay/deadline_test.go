@@ -300,27 +300,29 @@ func TestAListenIsNotRefusedForTheWaitOfAnother(t *testing.T) {
 }
 
 // A standby leader waits in pg_advisory_lock for months.
-func TestAWaiterForAnAdvisoryLockHasTheWholeLimitInEachOutage(t *testing.T) {
+func TestAWaiterForAnAdvisoryLockHasOneLimitForAllOutages(t *testing.T) {
+	const outage = 1500 * time.Millisecond
 	for _, silence := range []time.Duration{0, time.Second} {
 		w := newSimulation(t, 1, 1)
-		c := w.newClient()
+		c, hold := w.newClient(), w.relay.cfg.Hold
 		w.rowHolder = &server{}
 		c.query(awaitLock)
-		for range 8 {
+		var waited time.Duration
+		for len(c.link.out) == 0 && waited <= hold {
 			w.play(3 * time.Second)
 			w.down = true
 			w.play(silence)
 			w.crash()
-			w.play(1500*time.Millisecond - silence)
+			w.play(outage - silence)
+			waited += outage
 			w.promote()
 			w.rowHolder = &server{}
 		}
-		w.play(3 * time.Second)
-		w.want("its answer", c.answer(), noAnswer)
-		w.crash()
-		crashed := w.now
-		if code := c.await(crashed); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-crashed < 9*time.Second {
-			t.Errorf("with no primary it got %q in %v", code, w.now-crashed)
+		if len(c.link.out) == 0 || waited < hold-outage {
+			t.Errorf("after outages of %v it has had %q", waited, c.link.answers())
+		}
+		if code := c.answer(); code != codeOutcomeUnknown && code != codeNoPrimary {
+			t.Errorf("it got %q", code)
 		}
 	}
 }

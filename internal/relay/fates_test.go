@@ -34,7 +34,7 @@ var fates = []struct {
 	{summedUp, "Session: client", "torn"},
 	{summedUp, "seen: upTo reign", "seen primary"},
 	{endsIt, "Session: listening cursors pin unjudged", ""},
-	{summedUp, "Session: locks", "doom"},
+	{summedUp, "Session: locks bereft", "doom"},
 	{derived, "Session: r kept serial closed backend; work: index wait pumping since due reserved", "they are the process's own"},
 	{derived, "Session: floor", "the successor's ticket is later than any of its commits"},
 	{derived, "eagerSettings: Settings analyzer idleTimeout context planned storing aspects agreed schemas isolation; analysis: analyzer text query", "caches"},
@@ -43,7 +43,7 @@ var fates = []struct {
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
-	{derived, "arrivals: earlier request behind since until; batch: at size; Session: heldAt", "the present request's wait is in waitingSince, and later ones count from the successor's start"},
+	{summedUp, "arrivals: earlier request behind since until; batch: at size; Session: heldAt", "waitingSince backlog"},
 
 	// The conversation.
 	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},

@@ -287,7 +287,7 @@ func (h *hub) broadcast(msg []byte) {
 // missNotifications ends a listener, without cutting into a request.
 func (s *Session) missNotifications() {
 	s.stopListening()
-	if s.doom = errMissedNotifications; s.w == nil {
+	if s.doom, s.bereft = errMissedNotifications, true; s.w == nil {
 		s.end(s.doom)
 	}
 }

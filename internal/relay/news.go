@@ -43,7 +43,7 @@ func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
 
 // successWouldMislead is for a session that was doomed within its request. One that has committed is told so first, since any error would put that in doubt.
 func (s *Session) successWouldMislead() bool {
-	return !s.partlyDone && slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause))
+	return !s.partlyDone && (s.bereft || slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause)))
 }
 
 // hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
@@ -82,13 +82,13 @@ func (s *Session) droppedEarlyNews() bool {
 // have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
 func (s *Session) stillListens() bool {
 	l, w := s.listening, s.w
-	if s.doom != errMissedNotifications && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
+	if !s.bereft && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
 		return true
 	}
 	if w.executed && !s.caughtUp() {
 		return false
 	}
-	if s.doom == errMissedNotifications {
+	if s.bereft {
 		s.fail(s.doom)
 		return false
 	}
@@ -97,7 +97,7 @@ func (s *Session) stillListens() bool {
 
 // listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
 func (s *Session) listenerOnlyRead() bool {
-	return (s.listening != nil || s.doom == errMissedNotifications) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
+	return (s.listening != nil || s.bereft) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
 }
 
 // fetchNews begins a round trip for those who are waiting, unless one is under way.

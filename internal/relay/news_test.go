@@ -192,3 +192,39 @@ func TestAListenerDoesNotCommitOnceItsNotificationsAreLost(t *testing.T) {
 		w.want("rows", len(w.rows), 0)
 	}
 }
+
+func TestAListenersRequestDoesNotSucceedAcrossAWorkersDeath(t *testing.T) {
+	for _, scene := range []struct{ before, request string }{
+		{"", ""}, {"", readCount}, {"begin", "commit"}, {"begin;" + readCount, "commit"}, {"begin;" + readCount, "rollback"}, {"begin;" + insertRow, "rollback"},
+	} {
+		for _, request := range [][]byte{simpleQuery(scene.request), runs(scene.request)} {
+			for steps := range 40 {
+				w := newSimulation(t, 1, 4)
+				listener, hub := w.newListener()
+				c := listener.keep()
+				w.want("the block", c.query(scene.before), "")
+				hub.backend.pause()
+				c.s.Receive(request)
+				left := steps
+				w.playUntil(func() bool { left--; return left < 0 || c.s.w.wait == forNews })
+				c.checkpoint()
+				c.inherit()
+				w.wait(2 * time.Second)
+				if replies := c.link.answers(); !strings.HasSuffix(replies, "E08006") || strings.Contains(replies, "Z") && strings.Count(replies, "E") == 1 {
+					t.Errorf("after %q, %q got %s when its worker died after %d steps", scene.before, request, replies, steps)
+				}
+			}
+		}
+	}
+}
+
+func TestAnotherDoomDoesNotHideLostNotifications(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	c, hub := w.newListener()
+	hub.backend.pause()
+	early := c.repliesWithin(time.Second, "")
+	c.s.missNotifications()
+	c.s.doom = errShutdown
+	c.s.wake()
+	w.want("its replies", early+c.link.answers(), "IE57P01")
+}

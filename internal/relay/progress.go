@@ -41,11 +41,13 @@ type progress struct {
 	unmarked  bool
 	sentWhole bool
 	cancelled bool
-	unwatched bool     // for long, or during a terminate, so an operator may have ended its backend, which another run would undo
-	drawn     []uint32 // sequences that it may have advanced
-	made      []string // custom settings that it has been the first to make
-	mayMake   []string // and those that it may have skipped
-	computed  []string // the starts of names that it has computed
+	unwatched bool // during a terminate, so an operator may have ended its backend, which another run would undo
+	// silentAt is when the worker that sent the transaction last did anything. It is zero until that has died.
+	silentAt time.Time
+	drawn    []uint32 // sequences that it may have advanced
+	made     []string // custom settings that it has been the first to make
+	mayMake  []string // and those that it may have skipped
+	computed []string // the starts of names that it has computed
 	times
 	transactionEnd
 }
@@ -64,6 +66,7 @@ type transactionEnd struct {
 
 	replied    bool   // reply is all that the client is owed if it has committed, or else if rolledBack
 	rolledBack bool   // by the client
+	onlyRead   bool   // see listenerOnlyRead
 	reply      []byte // up to the ReadyForQuery
 	statements []byte // the changes that the reply tells of
 }
@@ -84,9 +87,10 @@ type place struct {
 }
 
 func (p *progress) append(dst []byte) []byte {
+	backlogged, silent := !p.backlog.outageAt.IsZero(), !p.silentAt.IsZero()
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
 		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched,
-		p.onlyOutside, p.sentWhole, len(p.computed) > 0, p.forgotDraws, p.goesOn)
+		p.onlyOutside, p.sentWhole, len(p.computed) > 0, p.forgotDraws, p.goesOn, p.onlyRead, backlogged, silent)
 	if dst = appendError(dst, p.doom); !p.active {
 		return appendTime(dst, p.idleSince)
 	}
@@ -110,6 +114,12 @@ func (p *progress) append(dst []byte) []byte {
 	if dst = appendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince); len(p.computed) > 0 {
 		dst = checkpoint.AppendTexts(dst, p.computed)
 	}
+	if backlogged {
+		dst = p.backlog.append(dst)
+	}
+	if silent {
+		dst = appendTime(dst, p.silentAt)
+	}
 	return dst
 }
 
@@ -131,10 +141,10 @@ func readDoubt(r *checkpoint.Reader) (d control.Doubt) {
 }
 
 func (p *progress) read(r *checkpoint.Reader) {
-	var computes bool
+	var computes, backlogged, silent bool
 	r.Flags(&p.active, &p.midRequest, &p.partlyDone, &p.torn, &p.cut, &p.restarts, &p.owed, &p.untold, &p.failedBefore,
 		&p.ran, &p.acted, &p.unmarked, &p.cancelled, &p.marked, &p.proven, &p.uncovered, &p.replied, &p.rolledBack, &p.debts.changed, &p.debts.setBack, &p.debts.met, &p.locking, &p.unwatched,
-		&p.onlyOutside, &p.sentWhole, &computes, &p.forgotDraws, &p.goesOn)
+		&p.onlyOutside, &p.sentWhole, &computes, &p.forgotDraws, &p.goesOn, &p.onlyRead, &backlogged, &silent)
 	if p.doom = readError(r); p.active {
 		p.readWork(r)
 	}
@@ -143,6 +153,12 @@ func (p *progress) read(r *checkpoint.Reader) {
 	}
 	if computes {
 		p.computed = r.Texts()
+	}
+	if backlogged {
+		p.backlog.read(r)
+	}
+	if silent {
+		p.silentAt = readTime(r)
 	}
 }
 

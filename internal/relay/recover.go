@@ -85,14 +85,6 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 // silentReplica is how long a read can have waited for a replica that has stopped, before that is noticed.
 const silentReplica = 1500 * time.Millisecond
 
-// forgetOldOutages gives a request that is long by itself the whole limit for this outage, if a primary has had it for a while since the last.
-func (s *Session) forgetOldOutages() {
-	r, w := s.r, s.w
-	if until := r.frontier.KeptUp(); until-w.sentAt >= r.longWait() && until-w.began-w.waits.total >= r.cfg.Hold/2 {
-		w.waits.waited = w.waits.earlier // noteWait counts an outage from its start
-	}
-}
-
 // interrupted starts the recovery of a session whose backend is gone.
 func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	r, w := s.r, s.w
@@ -105,7 +97,6 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	case w != nil && w.started:
 		if s.onlyAwaitsLock() {
 			w.attempts = 0 // it may wait through any number of failovers
-			s.forgetOldOutages()
 		}
 		s.claimLocks(b)
 	case s.pin != 0 && s.claimLocks(b):

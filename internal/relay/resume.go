@@ -27,8 +27,6 @@ const (
 	// maxCrashes is how many processes a request may end before it is refused.
 	maxCrashes     = 2
 	lostCheckpoint = "what the proxy's last worker had kept of it is damaged"
-	// longUnwatched is more than a worker takes to start, and less than a keeper takes to find that one hangs.
-	longUnwatched = 3 * time.Second
 )
 
 var errCrashes = explained(newError("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
@@ -44,6 +42,8 @@ type Inherited struct {
 	seen      control.LSN
 	primary   string // on whose history it has seen that
 	input     []byte
+	stillFor  time.Duration // its worker had done nothing
+	inputAt   time.Time     // see InputCame
 	progress
 }
 
@@ -80,7 +80,7 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	if !in.active {
 		in.active, in.restarts, in.start.status, in.live.status = true, true, wire.Idle, wire.Idle
 	}
-	if in.unwatched = in.unwatched || saved.StillFor() > longUnwatched; saved.Running {
+	if in.stillFor = saved.StillFor(); saved.Running {
 		in.crashes++
 	}
 	if in.ran && in.restarts {
@@ -105,7 +105,7 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 
 // InputCame tells when the input came that the checkpoint does not have.
 func (in *Inherited) InputCame(at time.Time) {
-	if in.began.IsZero() {
+	if in.inputAt = at; in.began.IsZero() {
 		in.began = at
 	}
 }
@@ -132,6 +132,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	}
 	s.activate()
 	w, h := s.w, &heir{progress: in.progress}
+	h.silentAt = cmp.Or(h.silentAt, r.world.Clock().Add(-in.stillFor))
 	if w.journal.In = in.input; in.standing != s.told {
 		w.params = in.standing
 	}
@@ -142,7 +143,9 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 		s.sequences = nil
 	}
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
+	s.bereft = h.doom != nil
 	s.goTo(&h.live, len(in.input), &h.times)
+	h.backlog.restore(s, in.inputAt)
 	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay
 		w.began, s.preamble.whole = r.now, h.midRequest // its messages so far are not seen again
 	}
@@ -224,7 +227,7 @@ func (s *Session) judgeInherited(h *heir) {
 		return
 	}
 	if h.restarts && h.locking {
-		h.doubt.Unwatched = longUnwatched + s.r.cfg.Hold
+		h.doubt.Unwatched = max(0, s.r.world.Clock().Sub(h.silentAt)) + s.r.cfg.Hold // the agent may be reached only that much later
 	}
 	s.fence(h.doubt, h.mayCommit(), func(v control.Verdict, err error) {
 		if h.waiting.valid() {
@@ -272,10 +275,13 @@ func (s *Session) replyInherited(h *heir) {
 	w := s.w
 	s.loseSequences()
 	s.keepInheritedNames(h)
-	s.partlyDone = s.partlyDone || !h.rolledBack
+	s.partlyDone = s.partlyDone || !h.rolledBack && !h.onlyRead
 	s.sawPrimary()
 	w.out.Add(h.reply)
-	s.deliver()
+	if s.deliver(); s.bereft && !s.partlyDone { // mayEndRequest would take the Query, whose text is not kept, for one that has failed
+		s.end(s.doom)
+		return
+	}
 	s.leaveBlock(false)
 	s.endJournal()
 	w.due = 0

@@ -33,7 +33,18 @@ func TestASuccessorRunsNothingAgainBeforeTheFence(t *testing.T) {
 	}
 }
 
-func TestAWriteThatNobodyHasWatchedIsNotRunAgain(t *testing.T) {
+func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
+	const hang = time.Minute
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		c.inherit(func(in *Inherited) { in.stillFor = hang })
+		c.inherit()
+		w.want("the agent is asked about all of the hang", c.s.kept.heir.doubt.Unwatched > hang, true)
+		w.want("the answer", c.answer(), "")
+	}
+}
+
+func TestAWriteThatMayHaveBeenTerminatedIsNotRunAgain(t *testing.T) {
 	for _, request := range bothProtocols {
 		w, c := sendInBlock(t, request)
 		c.inherit(func(in *Inherited) { in.unwatched = true })

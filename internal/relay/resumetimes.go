@@ -14,6 +14,7 @@ type times struct {
 	blockAt time.Time
 	// waitingSince is when the request's waits would have begun, had they come all together and lasted until now.
 	waitingSince time.Time
+	backlog      backlog // of the requests behind it
 }
 
 func (t *times) all() [3]*time.Time { return [...]*time.Time{&t.began, &t.blockAt, &t.waitingSince} }
@@ -107,7 +108,7 @@ func (s *Session) followWait(elapsed time.Duration) {
 
 func (s *Session) noteTimes(t *times) {
 	r, w := s.r, s.w
-	if w.began == 0 && !w.block {
+	if s.noteWaits(t); w.began == 0 && !w.block {
 		return
 	}
 	clock, now := r.world.Clock(), r.world.Now()
@@ -117,14 +118,14 @@ func (s *Session) noteTimes(t *times) {
 	if w.block && w.blockAt != 0 {
 		t.blockAt = clock.Add(w.blockAt - now)
 	}
-	s.noteWaits(t)
 }
 
 // noteWaits leaves out a brief wait, unless workers that die in a row could each add one.
 func (s *Session) noteWaits(t *times) {
 	r, w := s.r, s.w
 	lasts := w.began != 0 && (s.judgesInherited() || w.wait == forPrimary && !r.serving() && !r.isPaused(s.class.db))
-	if waited := s.waitedByNow(); lasts || waited >= r.waitStep() {
+	waited := s.waitedByNow()
+	if t.backlog = backlogOf(s, waited); lasts || waited >= r.waitStep() {
 		t.waitingSince = r.world.Clock().Add(-waited)
 	}
 }
@@ -132,15 +133,19 @@ func (s *Session) noteWaits(t *times) {
 // adoptRequest follows the last of the input that came before this worker had the session.
 func (s *Session) adoptRequest(h *heir) {
 	r, w := s.r, s.w
+	var behind time.Duration
+	if !h.midRequest {
+		behind = h.backlog.adoptNext(s)
+	}
 	if w.began == 0 {
 		return
 	}
 	clock := r.world.Clock()
-	if h.adoption = (adoption{request: w.began, began: w.began}); !h.began.IsZero() {
+	if h.adoption = (adoption{request: w.began, began: w.began, waited: behind}); !h.began.IsZero() {
 		h.adoption.began = min(w.began, r.world.Now()-clock.Sub(h.began))
 	}
 	if !h.waitingSince.IsZero() {
-		h.adoption.waited = max(0, clock.Sub(h.waitingSince))
+		h.adoption.waited = max(behind, clock.Sub(h.waitingSince))
 	}
 	if h.cancelled {
 		w.cancelOwed = w.began

@@ -366,6 +366,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
 	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.rowsSince || w.out.Len() == 0)) &&
 		w.asked == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
+	o.onlyRead = s.listenerOnlyRead()
 	if o.replied = o.replied && !k.tooLarge; o.mayCommit() || o.locking {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
 	}

@@ -80,6 +80,7 @@ type Session struct {
 	compilesAnew bool // its next transaction takes no function that another session has compiled
 	pinnedBefore bool // see wouldLikeFresh
 	partlyDone   bool // the current request has committed something
+	bereft       bool // it has lost notifications, or whatever a dead worker held for it, even if its doom has come to name another cause
 }
 
 // NewSession returns a session, which does nothing until Start.

@@ -403,6 +403,7 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 	holder, listeners := r.session(t, 0, "select pg_advisory_lock(60)", "select pg_advisory_lock(60)"), []*pgx.Conn{r.listener(t, 0, "news"), r.listener(t, 1, "news")}
 	granted, stop := r.waiter(t, "60"), r.contend(t, "60")
 	defer stop()
+	var outages time.Duration // at most, since the waiter asked
 	notify := func(payload string) {
 		pgtest.Exec(t, r.DSN(1), "notify news, '"+payload+"'")
 		for _, l := range listeners {
@@ -415,9 +416,23 @@ func (r *holdingsRig) tenCrashes(t *testing.T) {
 			holder.Exec(t, "begin", "insert into log values ('holder')")
 		}
 		notify(fmt.Sprint("before ", i))
+		began := time.Now()
 		r.KillPrimary(t)
 		notify(fmt.Sprint("after ", i))
 		holder.Exec(t, "select 1; commit")
+		testkit.Eventually(t, "the waiter to wait again, or to be refused", func() error {
+			if len(granted) == 0 && len(pgtest.Exec(t, r.PrimaryNode(t).DSN, "select from pg_locks where not granted and objid = 60")) == 0 {
+				return fmt.Errorf("it does neither")
+			}
+			return nil
+		})
+		// All of a request's waits for a primary share one limit, which ten slow failovers can use up.
+		if outages += time.Since(began); len(granted) > 0 && outages > 9*time.Second {
+			if err := <-granted; err == nil || !strings.Contains(err.Error(), "57P03") && !strings.Contains(err.Error(), "08007") {
+				t.Fatalf("the waiter's request has ended with %v", err)
+			}
+			granted, outages = r.waiter(t, "60"), 0
+		}
 	}
 	stop()
 	wantRow(t, holder, "select count(*) from log where who = 'holder'", "5")

@@ -2,8 +2,9 @@
 
 Steps: pause the only node. Send two INSERTs together. Kill the proxy's worker 7 s later. With CONTROL=1 it lives.
 Expected: both are refused within 13 s.
-Today: the second is refused after about 17 s.
-Cause: a checkpoint says how long the first request has waited, and not when the input behind it came.
+Before the fix: the second was refused after about 17 s.
+Cause: a checkpoint said how long the first request had waited, and not when the input behind it came.
+Versions: 15 and 18
 """
 
 import os
