@@ -48,8 +48,8 @@ func (a *Analyzer) ListsLocks() bool { return !a.Builtin() && !a.catalog.HidesLo
 // ListsSettings reports whether any user may run probe.Source and probe.Assigned.
 func (a *Analyzer) ListsSettings() bool { return !a.catalog.HidesSettings }
 
-// Unwatched reports whether DDL on a direct connection commits unannounced, for lack of the agent's event trigger.
-func (a *Analyzer) Unwatched() bool { return a.catalog.Unwatched }
+// Untriggered reports whether DDL on a direct connection commits unannounced, for lack of the agent's event trigger.
+func (a *Analyzer) Untriggered() bool { return a.catalog.Untriggered }
 
 // UnheardSign returns the value of probe.UnheardSign if a backend's check must compare it, and every role may.
 func (a *Analyzer) UnheardSign() string {
@@ -59,21 +59,11 @@ func (a *Analyzer) UnheardSign() string {
 	return ""
 }
 
-// UsesType reports whether a query rests on a user's type other than a row's, whose changes no backend's check shows.
-func (a *Analyzer) UsesType(q *Query) bool {
-	return slices.ContainsFunc(q.Names(), func(name string) bool {
-		return slices.ContainsFunc(a.catalog.named(name).types, func(o object) bool { return o.Callable })
-	})
-}
-
-// Untriggered is Unwatched for sure. That is also true if only the agent's own connection has turned event triggers off.
-func (a *Analyzer) Untriggered() bool { return a.catalog.Untriggered }
-
-const (
-	lacksTrigger     = `not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')`
-	unwatchedQuery   = `select current_setting('event_triggers', true) is not distinct from 'off' or ` + lacksTrigger
-	untriggeredQuery = `select ` + lacksTrigger + ` or exists (select from pg_file_settings where lower(name) = 'event_triggers' and setting ~* '^(of|f|n|0)')`
-)
+// untriggeredQuery goes by the configuration and the defaults, since the agent's own connection has event_triggers off.
+const untriggeredQuery = `select not exists (select from pg_event_trigger where evtfoid = to_regproc('pg_catalog.holdfast_ddl') and evtenabled <> 'D')
+	or exists (select from pg_file_settings where lower(name) = 'event_triggers' and setting ~* '^(of|f|n|0)')
+	or exists (select from pg_db_role_setting, unnest(setconfig) s where s ~* '^event_triggers=(of|f|n|0)'
+		and setdatabase in (0, (select oid from pg_database where datname = current_database())))`
 
 // TellsChanges reports whether any user may run probe.Changed and probe.ClosedSchemas.
 func (a *Analyzer) TellsChanges() bool { return a.catalog.TellsChanges }

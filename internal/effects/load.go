@@ -113,7 +113,8 @@ var steps = []step{
 	{ofType, `select oid, typname, typbasetype, typelem, typdefaultbin, typrelid, case typtype
 			when 'r' then (select rngsubtype from pg_range where rngtypid = t.oid)
 			when 'm' then (select rngtypid from pg_range where rngmultitypid = t.oid) end,
-		(select nspname from pg_namespace n where n.oid = typnamespace and typrelid = 0 and typelem = 0)
+		(select nspname from pg_namespace n where n.oid = typnamespace and typrelid = 0 and typelem = 0),
+		case typtype when 'd' then ` + probe.DomainVersion + ` end
 		from pg_type t where oid WANTED and ` + lasting("typnamespace"),
 		(*loader).dataType},
 	{ofType, `select contypid, conbin from pg_constraint where contypid WANTED and conbin is not null order by contypid, oid`,
@@ -143,7 +144,7 @@ var steps = []step{
 	{ofDatabase, `select 1`, (*loader).beginDatabase},
 	{ofDatabase, probe.MayAskChanged, func(l *loader, r row) { l.TellsChanges = r.flag(0) }},
 	{ofDatabase, probe.Hidden, func(l *loader, r row) { l.HidesLocks, l.HidesSettings = r.flag(0), r.flag(1) }},
-	{ofDatabase, unwatchedQuery, func(l *loader, r row) { l.Unwatched = r.flag(0) }},
+	{ofDatabase, probe.IdleDomain, func(l *loader, r row) { l.IdleDomain = r.oid(0) }},
 	{ofDatabase, untriggeredQuery, func(l *loader, r row) { l.Untriggered = r.flag(0) }},
 	{ofDatabase, probe.MayDo, func(l *loader, r row) { l.RunsDo = r.flag(0) }},
 	{ofDatabase, operatorsQuery, (*loader).operator},
@@ -289,6 +290,7 @@ func (l *loader) dataType(r row) {
 	madeOf := cmp.Or(r.oid(2), r.oid(3), r.oid(6))
 	u.Also, u.typed(madeOf).Value = cmp.Or(l.action(r.oid(5), actRow), typeNode(madeOf)), madeOf
 	u.Callable, u.Schema = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7)
+	u.noteDomain(r.text(8))
 	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
 		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is
 	}

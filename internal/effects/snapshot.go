@@ -214,7 +214,7 @@ type database struct {
 	RunsDo         bool     `json:",omitempty"` // see Analyzer.RunsDo
 	TellsChanges   bool     `json:",omitempty"` // see Analyzer.TellsChanges
 	HidesLocks     bool     `json:",omitempty"` // see Analyzer.ListsLocks
-	Unwatched      bool     `json:",omitempty"` // see Analyzer.Unwatched
+	IdleDomain     uint32   `json:",omitempty"` // see probe.IdleDomain
 	Untriggered    bool     `json:",omitempty"` // see Analyzer.Untriggered
 	HidesSettings  bool     `json:",omitempty"`
 	TellsTraits    bool     `json:",omitempty"` // the agent gives the nodes theirs

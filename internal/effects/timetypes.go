@@ -29,6 +29,7 @@ type typing struct {
 
 	Owner  uint32 `json:"o,omitempty"` // of a SECURITY DEFINER function; it is here so as not to count in definitionOf
 	Schema uint32 `json:"s,omitempty"` // of any function, likewise
+	Domain string `json:"d,omitempty"` // a domain's probe.DomainVersion, likewise
 
 	Access map[uint32][]uint32 `json:"a,omitempty"` // of the bindings, which change with it; see accessQuery
 }

@@ -82,7 +82,7 @@ var fates = []struct {
 		attempt: exposure sending passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen
 			snapshotTaken borrower unreported toRevise rewritten shift;
 		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early putOff putOffAt used fetchedEarly;
-		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh behindLeaver refreshSince partSince refreshAfterLoss;
+		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh owesDomains behindLeaver refreshSince partSince refreshAfterLoss;
 		steering: spelt anywhere becomes resets typed; introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;

@@ -39,6 +39,7 @@ type judgement struct {
 	check            schemawatch.Check   // the number of the backend's check that covers its statements; zero once they are judged
 	unchecked        schemawatch.Refresh // the first refresh that can stand for that check, if it has no answer
 	owesRefresh      bool                // in place of a check
+	owesDomains      bool                // no check has looked at its statements' domains
 	behindLeaver     bool                // a session ahead of it has left the backend unjudged
 	refreshSince     time.Duration       // zero unless it is waiting
 	partSince        time.Duration       // the same, for the start of a large result
@@ -210,7 +211,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
 	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
 	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
-		db.analyzer.Unwatched() && (declares(q) || db.analyzer.UsesType(q)) || q.RestsOnRights() {
+		db.analyzer.Untriggered() && declares(q) || db.analyzer.NeedsLookAtTypes(q) || q.RestsOnRights() {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {

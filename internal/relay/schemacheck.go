@@ -21,6 +21,9 @@ var (
 	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, oidText)
 	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, oidText, oidText)
 
+	sqlDomainCheck        = session.Own(probe.DomainCheck, oidText, oidText, oidText)
+	sqlFailingDomainCheck = session.Own(probe.FailingDomainCheck, oidText, oidText, oidText, oidText)
+
 	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
 )
 
@@ -48,6 +51,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
 		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Untriggered() // see sendCheck
+		w.owesDomains = true
 		w.noteLateDraw(st)
 	}
 }
@@ -105,29 +109,53 @@ func (s *Session) checkSchema(role role) bool {
 	return true
 }
 
-// sendCheck has it also look for the changes that only the event trigger would tell. A block has a refresh for those at its end.
+// sendCheck has it also look for the changes that only the event trigger would tell, or else for those to domains.
+// Both would keep locks on the catalogs while a block's client is idle. So a block has a refresh at its end for the
+// first, and leaves the second to its end unless a statement may have gone without a setting.
 func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
-	fails := st == sqlFailingSchemaCheck
-	s.backend.checks.Send(fails)
-	switch sign := s.class.db.analyzer.UnheardSign(); {
-	case sign == "" || s.w.block: // it would keep its locks on the catalogs while its client is idle
-		s.run(st, role, args...).reads = schemaChecked
-	case fails:
-		s.run(sqlFailingSignedSchemaCheck, role, args[0], []byte(sign)).reads = schemaChecked
-	default:
-		s.run(sqlSignedSchemaCheck, role, []byte(sign)).reads = schemaChecked
+	w, b := s.w, s.backend
+	fails, signed, ofDomains := st == sqlFailingSchemaCheck, sqlSignedSchemaCheck, sqlDomainCheck
+	if b.checks.Send(fails); fails {
+		signed, ofDomains = sqlFailingSignedSchemaCheck, sqlFailingDomainCheck
 	}
+	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.block {
+		st, args = signed, append(args, []byte(sign))
+	} else if !w.block || role != support || s.differsInSettings() {
+		if domains := b.domainsToCheck(); domains != nil {
+			st, args = ofDomains, append(args, domains...)
+		}
+		w.owesDomains = false
+	}
+	s.run(st, role, args...).reads = schemaChecked
 }
 
-// checkReads follows the reads that a backend has been sent together.
+// domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
+func (b *Backend) domainsToCheck() [][]byte {
+	analyzer := b.class.db.analyzer
+	var domains []effects.Domain
+	for _, s := range b.users {
+		if s.w != nil && s.w.owesDomains {
+			for _, on := range s.w.relied {
+				domains = analyzer.AppendDomains(domains, on.query)
+			}
+		}
+	}
+	return analyzer.DomainCheckArguments(domains)
+}
+
+// checkReads follows the reads that a backend has been sent together. The last may have stopped
+// short, to wait for some reply. Without a check, those ahead of it would then wait for the agent.
 func (b *Backend) checkReads() {
 	last := b.last()
-	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.drain || last.w.open {
+	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.drain || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
 		return
 	}
-	if slices.ContainsFunc(b.users, (*Session).owesCheck) {
+	if !last.w.open {
 		last.sendCheck(sqlSchemaCheck, optional)
 		last.send(syncMessage, optional)
+	} else if len(b.users) > 1 {
+		last.sendCheck(sqlSchemaCheck, support)
+		last.flush()
 	}
 }
 
@@ -136,6 +164,9 @@ func (b *Backend) checkReads() {
 // nobody may run behind it meanwhile. So it fails by the check, or else waits for the answer.
 func (s *Session) checkedForCommit(commits bool) bool {
 	w, b := s.w, s.backend
+	if w.owesDomains && !w.owesRefresh && !w.read && w.status != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
+		w.check, w.unchecked = b.checks.Next(), 0
+	}
 	switch {
 	case w.check == 0 || w.status == wire.Failed:
 		return true

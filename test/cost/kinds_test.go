@@ -6,16 +6,20 @@ package cost
 
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
-	"point read":      {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"function read":   {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"single write":    {added: 2, packets: 2, rounds: 1},
-	"function write":  {added: 2, packets: 2, rounds: 1},
-	"TPC-B":           {added: 3, packets: 6, rounds: 5},
-	"ORM's block":     {added: 6, packets: 5, rounds: 3},
-	"row security":    {added: 6, packets: 4, rounds: 3},
-	"job queue":       {added: 3, packets: 3, rounds: 2},
-	"no row matched":  {added: 3, packets: 2, rounds: 1},
-	"read-only block": {added: 3, packets: 3, rounds: 2},
+	"point read":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"function read":    {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"single write":     {added: 2, packets: 2, rounds: 1},
+	"function write":   {added: 2, packets: 2, rounds: 1},
+	"TPC-B":            {added: 3, packets: 6, rounds: 5},
+	"ORM's block":      {added: 6, packets: 5, rounds: 3},
+	"row security":     {added: 6, packets: 4, rounds: 3},
+	"job queue":        {added: 3, packets: 3, rounds: 2},
+	"no row matched":   {added: 3, packets: 2, rounds: 1},
+	"read-only block":  {added: 3, packets: 3, rounds: 2},
+	"read with types":  {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"row variable":     {added: 2, packets: 2, rounds: 1},
+	"domain's default": {added: 2, packets: 2, rounds: 1},
+	"block with types": {added: 4, packets: 3, rounds: 2},
 }
 
 const schema = `
@@ -43,6 +47,13 @@ create policy own on notes using (tenant = current_setting('app.tenant'));
 
 create table jobs (id int primary key, tries int, state text default 'new');
 insert into jobs table accounts;
+
+create type mood as enum ('calm', 'cross');
+create domain amount as int default 0 check (value >= 0);
+create table tickets (id int, mood mood default 'calm', amount amount);
+insert into tickets (id) select id from accounts;
+create index on tickets (id);
+create function reopen(int) returns int language plpgsql as 'declare job jobs%rowtype; begin update jobs set tries = 0 where id = $1 returning * into job; return job.id; end';
 
 grant all on all tables in schema public to clerk;
 grant all on all sequences in schema public to clerk;
@@ -91,4 +102,8 @@ var kinds = []kind{
 	}},
 	{name: "no row matched", statements: []string{"begin", "update accounts set balance = 0 where id = 0 - $1", "commit"}},
 	{name: "read-only block", statements: []string{"begin", "select balance from accounts where id = $1", "select balance from tellers where id = $1", "commit"}},
+	{name: "read with types", statements: []string{"select * from tickets where id = $1"}},
+	{name: "row variable", statements: []string{"select reopen($1)"}},
+	{name: "domain's default", statements: []string{"insert into tickets (id) values (0 - $1)"}},
+	{name: "block with types", statements: []string{"begin", "select mood from tickets where id = $1", "update tickets set mood = 'cross', amount = 1 where id = $1", "commit"}},
 }

@@ -2,8 +2,8 @@
 
 Steps: a client reads such a table in rounds of 100, and counts its proxy's calls to the agent. Then the database's default turns event_triggers off.
 Expected: hardly any calls once the proxy knows of the trigger, and afterwards one for each read.
-Today: from PostgreSQL 17, each read always waits for a call of some milliseconds.
-Cause: the proxy goes by event_triggers on the agent's own connection, where it is always off (internal/relay/judge.go).
+Before: from PostgreSQL 17, each read waited for a call of some milliseconds.
+Cause: no backend's check showed a change to a type, so the agent was asked.
 """
 
 import re
