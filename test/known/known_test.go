@@ -1,5 +1,5 @@
 // Package known shows bugs on whole clusters: in cases those that are still open, and in fixed some that are not.
-// Each file states the right behaviour. scripts/test runs them last, and scripts/cases by themselves.
+// Each file states the right behaviour. scripts/test runs them with the rest, and scripts/cases by themselves.
 package known
 
 import (
@@ -28,8 +28,10 @@ const (
 	undecided
 )
 
-// timed cases have a limit that takes free CPU to meet, so each runs ahead of the rest of its folder.
+// timed cases have a limit that takes free CPU to meet, so they run apart, one at a time.
 var timed = []string{"power_loss_behind_file_copy", "starved_proxy_refuses_late"}
+
+func isTimed(name string) bool { return slices.Contains(timed, name) }
 
 func cases(t *testing.T, folder string) (names []string) {
 	files, err := filepath.Glob(folder + "/*.py")
@@ -42,43 +44,62 @@ func cases(t *testing.T, folder string) (names []string) {
 	return names
 }
 
-func TestTheReadmeListsEachCase(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
-	testkit.Must(t, err)
+func TestTheManualListsEachCase(t *testing.T) {
 	var listed []string
-	for _, link := range regexp.MustCompile(`test/known/cases/(\w+)\.py`).FindAllSubmatch(readme, -1) {
-		listed = append(listed, string(link[1]))
+	for _, page := range []string{"README.md", "docs/known-issues.md"} {
+		text, err := os.ReadFile("../../" + page)
+		testkit.Must(t, err)
+		for _, link := range regexp.MustCompile(`test/known/cases/(\w+)\.py`).FindAllSubmatch(text, -1) {
+			listed = append(listed, string(link[1]))
+		}
 	}
 	present := cases(t, "cases")
 	for _, name := range slices.Concat(listed, present) {
-		if inReadme, inFolder := slices.Contains(listed, name), slices.Contains(present, name); inReadme != inFolder {
-			t.Errorf("%s: in the README's known issues %t, in cases %t", name, inReadme, inFolder)
+		if inManual, inFolder := slices.Contains(listed, name), slices.Contains(present, name); inManual != inFolder {
+			t.Errorf("%s: among the known issues %t, in cases %t", name, inManual, inFolder)
 		}
 	}
 }
 
-// play runs the cases of a folder side by side. status is the one that a case has exited with, or undecided.
-func play(t *testing.T, folder string, judge func(t *testing.T, status int, output string)) {
-	environment := append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "PG") }),
-		"HOLDFAST="+testkit.Binary(t), "PG_BIN="+testkit.PGBin(t, 18), "PG_BIN_OLD="+testkit.PGBin(t, 15))
-	for _, name := range cases(t, folder) {
-		t.Run(name, func(t *testing.T) {
-			if !slices.Contains(timed, name) {
-				t.Parallel()
-			}
-			run := exec.CommandContext(testkit.LongContext(t), python, "-B", filepath.Join(folder, name+".py"))
-			run.Env = append(slices.Clip(environment), fmt.Sprint("PORT=", testkit.Ports(t, local.PortSpan)))
-			run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) } // the case then stops its cluster
-			run.WaitDelay = testkit.Patience / 3
-			output, _ := run.CombinedOutput() // the status tells
-			status := run.ProcessState.ExitCode()
-			// Python also exits with 1 when a case has a mistake of its own.
-			if status != passed && (status != showed || !strings.Contains(string(output), "AssertionError")) {
-				status = undecided
-			}
-			judge(t, status, strings.TrimSpace(string(output)))
-		})
+// bothVersions is a line of the cases that run on PostgreSQL 15 too.
+const bothVersions = "\nVersions: 15 and 18"
+
+// play runs cases of a folder. status is the one that a case has exited with, or undecided.
+func play(t *testing.T, folder string, names []string, judge func(t *testing.T, status int, output string)) {
+	for _, name := range names {
+		file := filepath.Join(folder, name+".py")
+		text, err := os.ReadFile(file)
+		testkit.Must(t, err)
+		versions := map[string]int{name: 18}
+		if strings.Contains(string(text), bothVersions) {
+			versions[name+"_on_15"] = 15
+		}
+		for title, version := range versions {
+			t.Run(title, func(t *testing.T) {
+				if !isTimed(name) {
+					t.Parallel()
+				}
+				status, output := playOne(t, file, version)
+				judge(t, status, output)
+			})
+		}
 	}
+}
+
+func playOne(t *testing.T, file string, version int) (status int, output string) {
+	run := exec.CommandContext(testkit.LongContext(t), python, "-B", file)
+	run.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "PG") }),
+		"HOLDFAST="+testkit.Binary(t), "PG_BIN="+testkit.PGBin(t, version), "PG_BIN_OLD="+testkit.PGBin(t, 15),
+		fmt.Sprint("PORT=", testkit.Ports(t, local.PortSpan)))
+	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) } // the case then stops its cluster
+	run.WaitDelay = testkit.Patience / 3
+	printed, _ := run.CombinedOutput() // the status tells
+	status, output = run.ProcessState.ExitCode(), strings.TrimSpace(string(printed))
+	// Python also exits with 1 when a case has a mistake of its own.
+	if status != passed && (status != showed || !strings.Contains(output, "AssertionError")) {
+		status = undecided
+	}
+	return status, output
 }
 
 // verdict returns the line in which a case sums up.
@@ -94,7 +115,7 @@ func TestCasesThatAreOpenFail(t *testing.T) {
 			t.Error("too many reached no verdict")
 		}
 	})
-	play(t, "cases", func(t *testing.T, status int, output string) {
+	play(t, "cases", cases(t, "cases"), func(t *testing.T, status int, output string) {
 		switch counts[status].Add(1); status {
 		case showed:
 			t.Logf("expected failure: %s", verdict(output))
@@ -107,9 +128,13 @@ func TestCasesThatAreOpenFail(t *testing.T) {
 }
 
 func TestCasesThatAreFixedPass(t *testing.T) {
-	play(t, "fixed", func(t *testing.T, status int, output string) {
-		if status != passed {
-			t.Errorf("status %d: %s\n%s", status, verdict(output), output)
-		}
-	})
+	play(t, "fixed", slices.DeleteFunc(cases(t, "fixed"), isTimed), mustPass)
+}
+
+func TestCasesThatNeedFreeCoresPass(t *testing.T) { play(t, "fixed", timed, mustPass) }
+
+func mustPass(t *testing.T, status int, output string) {
+	if status != passed {
+		t.Errorf("status %d: %s\n%s", status, verdict(output), output)
+	}
 }
