@@ -292,6 +292,8 @@ func (s *server) execute(p bound) bool {
 		} else {
 			row(s.assignXID())
 		}
+	case text == probe.SchemaCheck:
+		row([]byte{0})
 	case text == probe.LiftLimit:
 		delete(s.local, "statement_timeout")
 	case verb == "INSERT" && s.overruns(s.world.overruns):
