@@ -30,3 +30,9 @@ gave 13,350, and a deeper stack has more reads to move when its head is slow. Th
 
 On one small machine with slow reads, no depth beats PgBouncer, and its p99 is half ours. Replicas add no CPU there, and our
 reads still wait for them.
+
+## A stack of reads that stops short
+
+One check follows a whole stack. If the last read had to wait for a reply, as for a Describe after a failover, no check was sent, and each read ahead waited for the agent: 7,400 a second in one large run.
+A prototype predicted that wait before it stacked the read, and missed a tenth. The check is now sent within the waiting read's own request, whatever it waits for. It takes no snapshot that its Parse has not taken.
+`TestReadsAheadOfOneThatWaitsHaveTheirCheck` fails without it.

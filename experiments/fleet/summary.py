@@ -2,7 +2,6 @@
 """summary.py HOLDFAST FOLDER RUN...: the figures of runs whose hosts' logs are each in a folder of FOLDER."""
 import glob
 import json
-import re
 import subprocess
 import sys
 import tempfile
@@ -24,7 +23,10 @@ for run in runs:
           f"violations {[v['violations'] for v in r['verdicts']]}, dropped {r['dropped_sessions'] + r['dropped_with_their_state']}")
     for code, message in r["error_examples"].items():
         print(f"  {code}: {message}")
-    print("  busy, %:", *(f"{100 - float(re.search(r'([0-9.]+) id', open(path).read())[1]):.0f}" for path in files(run, "cpu")))
+    for path in files(run, "account"):
+        account = json.load(open(path))
+        print(f"  {path.split('/')[-2]}: {account.pop('packets'):.0f} packets a second;",
+              "; ".join(f"{title} " + ", ".join(f"{name} {n:.2f}" for name, n in part.items() if n >= 0.02) for title, part in account.items() if part))
     faults = sorted((1000 * float(line.split()[0]), line.split()[1]) for path in files(run, "faults") for line in open(path))
     if not faults:
         continue
