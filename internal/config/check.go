@@ -78,7 +78,7 @@ func (f *File) check() []problem {
 	c.proxy(&f.Proxy)
 	c.quotas(f.Proxy.Quotas)
 	c.agent(f)
-	c.nodes(f.Nodes)
+	c.nodes(f)
 	c.placements(f)
 	if f.UnderPatroni() {
 		c.patroni(f)
@@ -135,16 +135,20 @@ func (c *checker) patroni(f *File) {
 	c.require(len(f.Agent.HBA) == 0, "agent.hba", "has no effect under Patroni; use patronictl edit-config")
 }
 
-func (c *checker) nodes(nodes []Node) {
+func (c *checker) nodes(f *File) {
 	taken := map[string]string{}
 	unique := func(key, value string) {
 		c.require(value == "" || taken[value] == "", key, "%q is also %s", value, taken[value])
 		taken[value] = key
 	}
-	for i, n := range nodes {
+	for i, n := range f.Nodes {
 		table := fmt.Sprintf("node[%d].", i+1)
-		c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 50 at most", n.Name)
-		unique(table+"name", n.Name)
+		if f.UnderPatroni() { // which takes any name
+			c.require(n.Name != "", table+"name", "is missing")
+		} else {
+			c.require(nodeName.MatchString(n.Name), table+"name", "%q must start with a letter and have only a-z, 0-9, _ and -, 50 at most", n.Name)
+		}
+		unique(table+"name", strings.ToLower(n.Name)) // as synchronous_standby_names compares them
 		addrs := [][2]string{{"sql", n.SQL}, {"agent", n.Agent}}
 		if n.EtcdPeer != "" || n.EtcdClient != "" {
 			addrs = append(addrs, [2]string{"etcd_peer", n.EtcdPeer}, [2]string{"etcd_client", n.EtcdClient})

@@ -146,21 +146,23 @@ func (f *File) IsNode() bool {
 func (f *File) agentSecrets() error { return errors.Join(f.unread["agent"], f.unread["etcd"]) }
 
 func (f *File) self() (Node, error) {
-	name := f.Agent.Name
+	name, short := f.Agent.Name, f.Agent.Name
 	if name == "" {
-		host, err := os.Hostname()
-		if err != nil {
+		var err error
+		if name, err = os.Hostname(); err != nil {
 			return Node{}, err
 		}
-		name, _, _ = strings.Cut(host, ".")
+		short, _, _ = strings.Cut(name, ".")
 	}
-	for _, n := range f.Nodes {
-		if strings.EqualFold(n.Name, name) {
-			return n, nil
+	for _, wanted := range []string{name, short} {
+		for _, n := range f.Nodes {
+			if strings.EqualFold(n.Name, wanted) {
+				return n, nil
+			}
 		}
 	}
 	if len(f.Nodes) == 0 {
 		return Node{}, errors.New("an agent needs a [[node]] section for each database server")
 	}
-	return Node{}, fmt.Errorf("no [[node]] is named %q; set agent.name to this host's node", name)
+	return Node{}, fmt.Errorf("no [[node]] is named %q; set agent.name to this host's node", short)
 }

@@ -45,7 +45,8 @@ type Standby struct {
 	Name     string
 	Flushed  LSN
 	Replayed LSN
-	Counts   bool // towards the quorum of a commit
+	Counts   bool   // towards the quorum of a commit
+	Sender   uint32 // the process id of its WAL sender, or zero if several have its name
 	// Unreadable says that its replay is delayed, or its settings are not known to be the primary's.
 	Unreadable bool
 }

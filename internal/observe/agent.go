@@ -1,6 +1,5 @@
 // Package observe is the agent for a cluster that Patroni manages. It never
-// starts, stops, promotes or configures a server. Its one change to Patroni's
-// configuration is to take out a logical slot that a failover has made unsafe.
+// starts, stops or promotes a server. docs/patroni.md lists what it does change.
 //
 // Patroni, in strict synchronous mode, keeps acknowledged commits. The agents
 // add what it lacks: an epoch for each life of a primary, opened only after a
@@ -273,6 +272,9 @@ func (a *Agent) obstacle(seen *sighting) string {
 // trouble needs a.mu.
 func (a *Agent) trouble(seen *sighting, obstacle string) string {
 	if obstacle == "" && seen.Primary {
+		if a.reign != nil {
+			return cmp.Or(a.lastFailure, a.reign.senders.stranger(seen.rule))
+		}
 		return a.lastFailure
 	}
 	return obstacle
@@ -380,6 +382,9 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 			node.Role, node.Detail = own.role(), a.trouble(own, obstacle)
 		case heard:
 			node.Role, node.Detail = s.role(), cmp.Or(s.Unsafe+s.Detail, a.drift(n.Name))
+			if node.Detail == "" && a.reign != nil {
+				node.Detail = a.reign.senders.trouble(n.Name)
+			}
 			if node.Detail == "" && s.Timeline > 0 && a.locked(n.Name) {
 				node.Detail = postgres.LockedWarning
 			}

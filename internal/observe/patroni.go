@@ -25,6 +25,15 @@ type dynamicConfig struct {
 	Strict         any            `json:"synchronous_mode_strict"`
 	StandbyCluster map[string]any `json:"standby_cluster"`
 	Slots          map[string]any `json:"slots"`
+	// Older names of Slots.
+	PermanentSlots            map[string]any `json:"permanent_slots"`
+	PermanentReplicationSlots map[string]any `json:"permanent_replication_slots"`
+}
+
+// slotLists gives the permanent slots by key. Patroni goes by the first key that lists any, so
+// the removal of a slot can bring the next into force. All of them therefore count.
+func (c dynamicConfig) slotLists() map[string]map[string]any {
+	return map[string]map[string]any{"permanent_replication_slots": c.PermanentReplicationSlots, "permanent_slots": c.PermanentSlots, "slots": c.Slots}
 }
 
 func isOn(value any, others ...string) bool {

@@ -25,7 +25,7 @@ var ruleWord = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()]+`)
 // ruleWords lists the names in a value of synchronous_standby_names, in lower case.
 func ruleWords(rule string) (words []string) {
 	for _, word := range ruleWord.FindAllString(ruleCount.ReplaceAllString(rule, ""), -1) {
-		words = append(words, strings.ToLower(strings.ReplaceAll(strings.Trim(word, `"`), `""`, `"`)))
+		words = append(words, strings.ToLower(strings.ReplaceAll(strings.TrimSuffix(strings.TrimPrefix(word, `"`), `"`), `""`, `"`)))
 	}
 	slices.Sort(words)
 	return slices.Compact(words)
@@ -80,9 +80,12 @@ type services interface {
 // the agents has stored their names, by which the next primary will be judged.
 func (d database) Positions(ctx context.Context) (control.Positions, error) {
 	a := d.agent
-	p, err := d.services.Positions(ctx)
+	p, err := a.db.ClaimedPositions(ctx)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.reign != nil && err == nil {
+		p.Standbys = a.reign.senders.limit(p)
+	}
 	a.markUnreadable(p)
 	countNamed(p, p.Rule)
 	switch r := a.reign; {

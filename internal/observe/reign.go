@@ -30,6 +30,7 @@ type reign struct {
 	end     context.CancelCauseFunc
 	server  *sighting       // as it began
 	history cluster.History // of its timelines
+	senders *senders
 
 	// The rest is guarded by Agent.mu.
 	epoch      uint64 // zero until it has opened
@@ -50,7 +51,7 @@ func (a *Agent) lead(ctx context.Context) {
 		if !seen.Primary || a.obstacle(seen) != "" {
 			continue
 		}
-		r := &reign{Agent: a, server: seen, quorum: required(seen.rule), witnesses: map[string]bool{}, granted: map[string]time.Time{}}
+		r := &reign{Agent: a, server: seen, senders: newSenders(a.cfg.Nodes), quorum: required(seen.rule), witnesses: map[string]bool{}, granted: map[string]time.Time{}}
 		r.ctx, r.end = context.WithCancelCause(seen.life)
 		stop := context.AfterFunc(ctx, func() { r.end(ctx.Err()) })
 		a.update(func() { a.reign = r })
@@ -68,6 +69,11 @@ func (a *Agent) lead(ctx context.Context) {
 func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	if r.history, err = cluster.ParseHistory(r.server.ancestry, uint64(r.server.Timeline)); err != nil {
 		return err
+	}
+	for i, n := range r.cfg.Nodes {
+		if n.Name != r.self.Name {
+			chores.Go(func() { r.inquire(i) })
+		}
 	}
 	// Asking for epoch zero changes nothing. It comes before the barrier, whose log
 	// could make up for what a server on an old disk lacks.

@@ -84,13 +84,15 @@ func (c *dynamicConfig) permanentSlots() (names []string) {
 	if c == nil {
 		return nil
 	}
-	for name, slot := range c.Slots {
-		if fields, _ := slot.(map[string]any); fields["plugin"] != nil {
-			names = append(names, name)
+	for _, list := range c.slotLists() {
+		for name, slot := range list {
+			if fields, _ := slot.(map[string]any); fields["plugin"] != nil {
+				names = append(names, name)
+			}
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // retireSlots returns once no consumer can use the unsafe slots, or the reign has ended. The rest is done in group.
@@ -167,16 +169,28 @@ func (r *reign) retire(listedAt map[string]time.Time, unusable func()) error {
 	return nil
 }
 
+// removal returns the patch that takes those slots out under every key, and what it takes.
+func (c *dynamicConfig) removal(slots []string) (patch map[string]map[string]any, before map[string]any) {
+	patch, before = map[string]map[string]any{}, map[string]any{}
+	for key, list := range c.slotLists() {
+		removed := map[string]any{}
+		for _, slot := range slots {
+			if definition, listed := list[slot]; listed {
+				removed[slot], before[key+"."+slot] = nil, definition
+				patch[key] = removed
+			}
+		}
+	}
+	return patch, before
+}
+
 // unlist takes slots out of Patroni's configuration. Patroni then drops the standbys' copies.
 func (r *reign) unlist(config *dynamicConfig, slots []string) error {
 	if len(slots) == 0 {
 		return nil
 	}
-	removed, before := map[string]any{}, map[string]any{}
-	for _, slot := range slots {
-		removed[slot], before[slot] = nil, config.Slots[slot]
-	}
-	err := r.callPatroni(r.ctx, http.MethodPatch, map[string]any{"slots": removed}, new(json.RawMessage))
+	removal, before := config.removal(slots)
+	err := r.callPatroni(r.ctx, http.MethodPatch, removal, new(json.RawMessage))
 	if err == nil {
 		r.log.Warn("took logical slots out of Patroni's configuration, since their consumers could miss commits; list them again for a new copy of the data", "slots", before)
 	}

@@ -117,6 +117,9 @@ func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	defer a.mu.Unlock()
 	if a.reign != nil {
 		findings = append(findings, a.reign.archiveFindings...)
+		if stranger := a.reign.senders.stranger(a.server.latest.Load().rule); stranger != "" {
+			findings = append(findings, control.Finding{Severe: true, Text: stranger})
+		}
 	}
 	findings = append(findings, a.slotFindings()...)
 	if trouble := a.subscriptions.Trouble(); trouble != nil {

@@ -23,9 +23,9 @@ const lookLimit = 5 * time.Second
 // timeline's ancestry, since two promotions can choose the same number. A
 // standby has one only while it streams. $1 asks about the checkpointer.
 const lookQuery = `with t as (
-  select pg_is_in_recovery() as standby, case when pg_is_in_recovery()
-    then (select received_tli from pg_stat_wal_receiver where status = 'streaming')
-    else ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int end as timeline)
+  select pg_is_in_recovery() as standby, pid, sender_host, sender_port, flushed_lsn, case when pg_is_in_recovery() then received_tli
+    else ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int end as timeline
+  from (select) one left join pg_stat_wal_receiver on status = 'streaming')
 select not standby, coalesce(timeline, 0),
   coalesce((select system_identifier from pg_control_system()) || '/' || timeline || '/' || md5(ancestry), ''),
   ancestry, case when standby then '0/0' else pg_current_wal_flush_lsn() end::text, coalesce(pg_last_wal_replay_lsn(), '0/0')::text,
@@ -38,7 +38,8 @@ select not standby, coalesce(timeline, 0),
     else '' end,
   exists (select from pg_subscription), current_setting('max_prepared_transactions') <> '0',
   concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user))))),
-  coalesce(substring(current_setting('primary_conninfo') from '(?:^| )application_name=''?([^'' ]+)'), '')
+  coalesce(regexp_replace(substring(current_setting('primary_conninfo') from $$(?:^| )application_name='?((?:[^'\\ ]|\\.)+)$$), $$\\(.)$$, $$\1$$, 'g'), ''),
+  coalesce(pid, 0), coalesce(sender_host, ''), coalesce(sender_port, 0)::text, coalesce(flushed_lsn - '0/0', 0)::int8
 from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
 // sighting is what one look at the local server found.
@@ -54,6 +55,7 @@ type sighting struct {
 	ancestry   []byte      // the timeline's history file
 	flushed    cluster.LSN // of a primary
 	replayed   cluster.LSN // of a standby
+	receiver   receiver    // likewise
 	rule       string
 	quorum     int
 	subscribed bool
@@ -65,7 +67,7 @@ type sighting struct {
 	life context.Context
 }
 
-// lookout watches the local PostgreSQL over one lasting connection.
+// lookout watches a PostgreSQL server over one lasting connection.
 type lookout struct {
 	config *pgx.ConnConfig
 	latest atomic.Pointer[sighting]
@@ -105,7 +107,8 @@ func (s *lookout) query(ctx context.Context) (_ *sighting, err error) {
 	var flushed, replayed string
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
-		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded, &seen.StreamsAs)
+		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded, &seen.StreamsAs,
+			&seen.receiver.pid, &seen.receiver.host, &seen.receiver.port, (*uint64)(&seen.receiver.flushed))
 	if err == nil {
 		seen.flushed, err = cluster.ParseLSN(flushed)
 	}

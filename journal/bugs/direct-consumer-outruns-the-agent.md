@@ -21,6 +21,6 @@ The case took only "does not exist" for a clear error, and now takes this refusa
 
 **Left.** Older minor releases have the window as before, and so has a role with a value of its own.
 
-**Also left.** A standby that is promoted before its agent has seen the slot.
+**Also left.** A standby that is promoted before its agent has seen the slot. [Patroni alone does the same](../patroni-alone.md), so it is a limit in the manual.
 
 **Tests.** The case, and `TestNoConsumerBeginsBeforeItsSlotIsJudged` in `test/patroni`.

@@ -11,4 +11,6 @@ A loss takes a direct cancel or terminate while the agent is away, or in a subsc
 **Attempt.** A protection that needs no agent must be a setting. With `wal_receiver_status_interval = 0` on the primary the cancelled worker kept silent, but confirmed the row after 29.9 s, at the reply that half of either side's timeout forces.
 With both timeouts off too, a dead publisher would go unnoticed, and nothing would ever be confirmed. That entry has the designs that were only argued.
 
+**Control.** [Patroni alone does the same](../patroni-alone.md), so it is a limit in the manual.
+
 **Reviewed** by a reviewer of the tests, a model. Agreed that the attempt was real and failed. No other way is known that needs neither the agent nor a hand in the server's start.

@@ -3,8 +3,9 @@
 Steps: the WAL sender of the asynchronous standby stalls. The synchronous standby loses its power,
 and a clone of it that is no member streams with its name and slot before Patroni notices. A client of a proxy writes. With CONTROL=1 there is no clone.
 Expected: the write waits or fails.
-Today: it is acknowledged.
-Cause: a sender is known only by its name and slot, to Patroni too.
+Before the fix: it was acknowledged.
+Cause: a sender was known only by its name and slot, as it is to Patroni.
+Versions: 15 and 18
 """
 
 import os
