@@ -94,14 +94,14 @@ func (r *rig) receive(slot, dsn string) (_ consumer, complaints func() string) {
 	}, func() string { return read("errors") }
 }
 
-// subscribe starts a server of its own, and waits until the table's first synchronization is over.
-// A crash just as that drops its slot can strand the table, as with any publisher, or bring the slot back.
+// lasting leaves out the slots of tables' first synchronizations. A crash just after one has been dropped can bring it back.
+const lasting = `slot_name !~ '^pg_\d+_sync_'`
+
+// subscribe starts a server of its own. The table's first synchronization may be under way at the first fault.
 func (r *rig) subscribe(version int) consumer {
 	server := testkit.StartPostgres(r, version, "wal_retrieve_retry_interval=100ms")
 	pgtest.Exec(r, server.DSN, "create table events (id int8 primary key, arrived bigserial)",
 		"create subscription subscriber connection '"+r.anyProxy()+"' publication events with (failover)")
-	r.awaitAnswer(server.DSN, "select srsubstate from pg_subscription_rel", "r")
-	r.awaitAnswer(r.PrimaryNode(r).DSN, `select count(*) from pg_replication_origin where roname ~ '^holdfast slot \d+ pg_\d+_sync_'`, "0")
 	return func() []int64 { return r.ids(server.DSN, "select id from events order by arrived") }
 }
 

@@ -30,7 +30,7 @@ func TestConsumersGetEveryCommitThroughFailovers(t *testing.T) {
 	r.awaitConsumers(consumers)
 	stop := r.write(4)
 	for _, standby := range r.Standbys(t) {
-		r.awaitAnswer(standby.DSN, "select slot_name from pg_replication_slots where synced and not temporary order by 1", "feed,subscriber")
+		r.awaitAnswer(standby.DSN, "select slot_name from pg_replication_slots where synced and not temporary and "+lasting+" order by 1", "feed,subscriber")
 	}
 
 	faults := []struct {
@@ -66,7 +66,7 @@ func TestConsumersGetEveryCommitThroughFailovers(t *testing.T) {
 	for i := range *failovers {
 		if dsn := r.PrimaryNode(t).DSN; i%3 == 0 { // otherwise they have hardly reconnected
 			now := pgtest.Exec(t, dsn, "select pg_current_wal_flush_lsn()")[0]
-			r.awaitAnswer(dsn, "select count(*) from pg_replication_slots where confirmed_flush_lsn >= '"+now+"'", "2")
+			r.awaitAnswer(dsn, "select count(*) from pg_replication_slots where "+lasting+" and confirmed_flush_lsn >= '"+now+"'", "2")
 		}
 		fault, began := faults[i%len(faults)], time.Now()
 		fault.play()

@@ -116,7 +116,7 @@ func (r *rig) awaitCopies(want int, name string) {
 				continue
 			}
 			failure := run(r.Context(), node.DSN, 0, fmt.Sprintf(`do $$ begin assert (select count(*) from pg_replication_slots
-				where synced and not temporary and invalidation_reason is null) = %d; end $$`, want))
+				where synced and not temporary and invalidation_reason is null and %s) = %d; end $$`, lasting, want))
 			if err = errors.Join(err, failure); failure == nil {
 				return nil
 			}
