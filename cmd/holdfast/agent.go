@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -99,6 +100,8 @@ func runAgent(ctx context.Context, path string) error {
 	if errors.Is(err, agent.ErrRestart) {
 		logger.Info("starting again; the server keeps running", "reason", err)
 		return requests.Exec(binary)
+	} else if cause := context.Cause(ctx); errors.Is(cause, agent.ErrEmptied) {
+		return errors.Join(cause, err)
 	}
 	return err
 }
@@ -127,12 +130,7 @@ func awaitStop(requests *signals.Requests, a *agent.Agent, tryRestart func() err
 			}
 		}
 	}
-	if requests.Hurry.Err() == nil {
-		if err := a.HandOver(requests.Hurry, handOverTimeout); err != nil && !errors.Is(err, agent.ErrNotPrimary) {
-			logger.Warn("stopping without a switchover", "reason", err)
-		}
-	}
-	return context.Canceled
+	return cmp.Or(a.HandOver(requests.Hurry, handOverTimeout), context.Canceled)
 }
 
 // tryBinary has the installed binary judge the file, since it is the one that must start from it.

@@ -19,13 +19,13 @@ func init() {
 Proxies hold new transactions back while the running ones finish, and the
 primary then steps down. If they do not finish in time, nothing changes.
 A session ends with an error if it has state that cannot move, such as a
-temporary table. It is refused while an unlogged table has rows, which no
-standby has.`,
+temporary table. Unlogged tables and sequences keep their content, up to
+256 MB in all. Beyond that it is refused.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			connect := agentClientFlag(flags)
 			to := flags.String("to", "", "the `NAME` of the new primary; by default the successor, or another standby if that one lags")
 			timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying for a moment with no transaction")
-			emptyUnlogged := flags.Bool("empty-unlogged", false, "go ahead though unlogged tables lose their rows")
+			emptyUnlogged := flags.Bool("empty-unlogged", false, "do not take the rows of unlogged tables along")
 			return func(ctx context.Context, _ []string) error {
 				if *timeout <= 0 {
 					return usageError("--timeout must be above zero")

@@ -21,7 +21,21 @@ const lateSlotPatience = time.Second
 var errLacksSlots = errors.New("the successor has not copied all of the logical slots")
 
 // HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot or unlogged table.
+// Once ctx has ended, it only keeps the unlogged tables for the next start. It fails only with ErrEmptied.
 func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
+	cargo, hasTurn := a.newCargo(true), false
+	if ctx.Err() == nil {
+		var err error
+		if hasTurn, err = a.handOver(ctx, timeout, cargo); err != nil && !errors.Is(err, ErrNotPrimary) {
+			a.log.Warn("stopping without a switchover", "reason", err)
+		}
+	}
+	a.turn.want() // a switchover that is still under way gives up
+	cargo.stow(context.WithoutCancel(ctx), hasTurn)
+	return cargo.loss()
+}
+
+func (a *Agent) handOver(ctx context.Context, timeout time.Duration, cargo *unloggedCargo) (hasTurn bool, err error) {
 	// The others may be stopping too. An archive that keeps up is waited for once more, when the last transaction has ended.
 	whenQuiet := func() {}
 	if err := a.archiveLog(ctx, archivePatience, false); err != nil {
@@ -32,15 +46,15 @@ func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
 	// A switchover that is under way goes first, but may be waiting for what this one can do without.
 	asked := time.Now()
 	if err := a.turn.seize(ctx, timeout/2); err != nil {
-		return err
+		return false, err
 	}
 	timeout = max(timeout-time.Since(asked), timeout/2).Round(time.Second)
-	_, err := a.switchOver(ctx, ctx, "", timeout, keeps{slots: true}, whenQuiet)
+	_, err = a.switchOver(ctx, ctx, "", timeout, keeps{slots: true, unlogged: cargo}, whenQuiet)
 	if errors.Is(err, errLacksSlots) {
 		a.log.Warn("handing over without a logical slot", "reason", errors.Unwrap(err))
-		_, err = a.switchOver(ctx, ctx, "", timeout, keeps{}, whenQuiet)
+		_, err = a.switchOver(ctx, ctx, "", timeout, keeps{unlogged: cargo}, whenQuiet)
 	}
-	return err
+	return true, err
 }
 
 // awaitSlotCopies comes before a switchover. If there are failover slots, it returns a standby that has them all, and otherwise to.

@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
+	"holdfast/internal/control/pgservices"
 	"holdfast/internal/wait"
 )
 
@@ -40,17 +41,24 @@ var errNoCommit = errors.New("commits do not reach the standbys")
 // Switchover lets running transactions finish, ends this node's epoch and
 // returns once the next has opened. If they have not finished within the
 // timeout, or no standby is fit to take over, nothing changes. Nor does it
-// if unlogged tables have rows, unless they may be emptied.
+// if unlogged tables cannot be taken along, unless they may be emptied.
 func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration, emptyUnlogged bool) (cluster.Failover, error) {
 	if !a.turn.try() {
 		return cluster.Failover{}, errors.New("another switchover is under way, or the agent is restarting or stopping")
 	}
 	defer a.turn.release()
-	return a.switchOver(ctx, a.turn.wanted, to, timeout, keeps{slots: true, unlogged: !emptyUnlogged}, func() {})
+	keep := keeps{slots: true}
+	if !emptyUnlogged {
+		keep.unlogged = a.newCargo(false)
+	}
+	return a.switchOver(ctx, a.turn.wanted, to, timeout, keep, func() {})
 }
 
 // keeps is what a switchover must not lose.
-type keeps struct{ slots, unlogged bool }
+type keeps struct {
+	slots    bool
+	unlogged *unloggedCargo
+}
 
 // switchOver is for whoever has the turn. It calls whenQuiet while it holds the traffic back. Once wanted has ended, it begins nothing more.
 func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.Duration, keep keeps, whenQuiet func()) (cluster.Failover, error) {
@@ -75,16 +83,14 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		}
 		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", reason)
 	}
-	if keep.unlogged {
-		err = a.spareUnlogged(preparing, timeout)
-	}
-	if err == nil && keep.slots {
+	if err = keep.unlogged.check(preparing); err == nil && keep.slots {
 		to, err = a.awaitSlotCopies(preparing, to)
 	}
 	if err != nil {
 		return unchanged(err)
 	}
 	defer a.published.drain(0)
+	defer keep.unlogged.unload()
 	a.log.Info("beginning a switchover")
 	for attempt := 0; ; attempt++ {
 		if err := a.checkSuccessor(ctx, epoch, to); err != nil {
@@ -96,14 +102,15 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 			_, err = a.awaitSlotCopies(brief, successor)
 			cancel()
 		}
-		if err == nil && keep.unlogged { // a row may have been written since
-			err = a.spareUnlogged(preparing, lateRowPatience)
+		if err == nil {
+			err = keep.unlogged.load(ctx, successor)
 		}
-		if errors.Is(err, errNoCommit) || errors.Is(err, errUnloggedData) {
+		if errors.Is(err, errNoCommit) || errors.Is(err, pgservices.ErrUnloggedData) {
 			return unchanged(err)
 		}
 		if err == nil {
 			if whenQuiet(); a.resign(epoch, successor) {
+				keep.unlogged.unload() // this node may be elected again
 				return a.awaitEpochAfter(ctx, epoch)
 			}
 			err = errors.New("too few standbys, or too little of etcd, answered to elect another primary")
@@ -111,6 +118,7 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		if attempt > longAttempt && errors.Is(err, errUndrained) && a.control.HasOnlyBriefWork() {
 			attempt = longAttempt - 1 // whatever outlasted that one has ended
 		}
+		keep.unlogged.unload()
 		a.published.drain(0)
 		if wait.Sleep(preparing, drainRest) != nil {
 			return unchanged(fmt.Errorf("within %s %w", timeout, err))

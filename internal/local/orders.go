@@ -17,7 +17,7 @@ const switchoverTimeout = 30 * time.Second
 
 // Switchover hands the primary's role to the named standby, or to any if to is empty.
 func (c *Cluster) Switchover(ctx context.Context, to string) error {
-	_, err := c.orders.Switchover(ctx, to, switchoverTimeout, true)
+	_, err := c.orders.Switchover(ctx, to, switchoverTimeout, false)
 	return err
 }
 

@@ -36,10 +36,13 @@ func (s *Server) unloggedFiles() (paths []string) {
 	return paths
 }
 
-// DatabasesWithUnloggedPages gives their OIDs. A running server extends a file before it fills the page.
-func (s *Server) DatabasesWithUnloggedPages() (oids []uint32) {
+// IsPrimary is true of a running server that has been promoted, whether or not it has a quorum.
+func (s *Server) IsPrimary() bool { return s.Instance() != "" && !exists(s.dataPath(standbySignal)) }
+
+// DatabasesWithUnlogged gives the OIDs of those with such a relation. A running server extends a file before it fills the page.
+func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
 	for _, path := range s.unloggedFiles() {
-		if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		if info, err := os.Stat(path); err == nil && info.Size() == 0 && !evenEmpty {
 			continue
 		}
 		if oid, err := strconv.ParseUint(filepath.Base(filepath.Dir(path)), 10, 32); err == nil && !slices.Contains(oids, uint32(oid)) {

@@ -63,6 +63,7 @@ type Services struct {
 	terminates terminates
 	stop       context.CancelFunc // ends their following
 	ddlSecret  string
+	unlogged   unloggedKeeper
 
 	mu       sync.Mutex
 	watchers map[string]*watcher
@@ -100,6 +101,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		scans:     newPool(maintenance, amend, 1, 1),
 		general:   newPool(maintenance, amend, generalConnections, generalConnections),
 		borrowing: semaphore.NewWeighted(1),
+		unlogged:  unloggedKeeper{turn: semaphore.NewWeighted(1)},
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  map[string]*watcher{},
 	}

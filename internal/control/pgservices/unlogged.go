@@ -1,107 +1,269 @@
 package pgservices
 
 import (
+	"cmp"
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
+
+	"holdfast/internal/control"
+	"holdfast/internal/control/server"
 )
 
-// unloggedDataQuery lists the unlogged tables that have a page, and the unlogged sequences, unless one only serves such a table.
-const unloggedDataQuery = `select oid, format('%s.%I', relnamespace::regnamespace, relname), relkind = 'S' from pg_class c
-where case when relpersistence <> 'u' then false when relkind = 'r' then pg_relation_size(oid) > 0
-  when relkind = 'S' then not exists (select from pg_depend join pg_class t on t.oid = refobjid
-    where classid = 'pg_class'::regclass and objid = c.oid and refclassid = classid and t.relpersistence = 'u')
-    or exists (select from pg_depend left join pg_attrdef d on classid = 'pg_attrdef'::regclass and d.oid = objid left join pg_class t on t.oid = adrelid
-    where refclassid = 'pg_class'::regclass and refobjid = c.oid and t.relpersistence is distinct from 'u') end`
+// No standby has what is in an unlogged table or sequence, and every start empties it. So a primary that ends by plan makes them logged,
+// and notes that in rows of pg_replication_origin. Whoever serves next turns them back first. See journal/unlogged-tables.md.
 
-// preparedDataQuery names an unlogged table that a prepared transaction has written to, or a relation that one may have made unlogged.
-const preparedDataQuery = `select coalesce(min(relation::regclass::text), '') from pg_locks left join pg_class c on c.oid = relation
-where pid is null and locktype = 'relation' and database = (select oid from pg_database where datname = current_database())
-  and (mode = 'AccessExclusiveLock' or mode = 'RowExclusiveLock' and relpersistence = 'u' and relkind = 'r')`
-
-// Only a SELECT shows where setval(..., false) has put a sequence. But its owner could put something else under that name, whose functions
-// would run as a superuser. A view holds on to a relation, and runs nothing until it is read.
 const (
-	viewSequence = `set local session_replication_role = replica; create temporary view place as select last_value, is_called from `
-	isViewOf     = `select exists (select from pg_rewrite r join pg_depend on classid = 'pg_rewrite'::regclass and objid = r.oid
-  where ev_class = 'pg_temp.place'::regclass and refclassid = 'pg_class'::regclass and refobjid = $1)`
-	hasMoved = `select is_called or last_value <> seqstart from pg_temp.place, pg_sequence where seqrelid = $1`
+	// MostUnlogged bounds the bytes that are rewritten while the traffic is held.
+	MostUnlogged = 256 << 20
+	// relationCost is about how many bytes can be rewritten in the time that any relation takes.
+	relationCost = 64 << 10
+
+	// A name need not be valid in our encoding. The short deadlock_timeout has autovacuum give way.
+	unloggedSettings = `set synchronous_commit = local; set lock_timeout = '1s'; set deadlock_timeout = '10ms'; set client_encoding = 'SQL_ASCII'`
+
+	thisDatabase  = `(select oid from pg_database where datname = current_database())`
+	relationLocks = `pg_locks where locktype = 'relation' and database = ` + thisDatabase
+
+	// A prepared transaction with an exclusive lock may have made its relation unlogged.
+	cargoQuery = `select id, coalesce(relnamespace::regnamespace || '.' || quote_ident(relname), id::text), prepared is not null,
+  exists (select from pg_constraint where conrelid = id and contype = 'f' and confrelid <> id),
+  case when exclusive then false else coalesce(pg_relation_size(id), 0) = 0 end, case when exclusive then 0 else coalesce(pg_total_relation_size(id), 0) end
+from pg_class c full join (select relation as prepared, bool_or(mode = 'AccessExclusiveLock') as exclusive from ` + relationLocks + ` and pid is null group by 1) l on prepared = c.oid,
+  coalesce(c.oid, prepared) id
+where relpersistence = 'u' and relkind in ('r', 'S') or exclusive`
+
+	endLockers = `select count(pg_terminate_backend(pid)) from ` + relationLocks + ` and pid <> pg_backend_pid() and relation in (select oid from pg_class where relpersistence = 'u')`
+
+	// An origin's name has room for perNote relations.
+	perNote    = 40
+	addNote    = `select pg_replication_origin_create(note) from concat('holdfast unlogged %d %s') note where note not in (select roname from pg_replication_origin)`
+	notes      = `(select roname, m[1]::oid as database, m[2] as relations from pg_replication_origin, regexp_match(roname, '^holdfast unlogged (\d{1,10}) (\d{1,10}(?:,\d{1,10})*)$') m where m is not null) notes`
+	notesQuery = `select database, string_agg(relations, ',') from ` + notes + ` where not pg_is_in_recovery() group by 1`
+	dropNotes  = `select pg_replication_origin_drop(roname) from ` + notes + ` where database = %d`
 )
+
+//go:embed persistence.sql
+var persistenceTemplate string
+
+// persistenceChange takes OIDs with commas between them.
+func persistenceChange(relations string, logged bool) string {
+	return strings.NewReplacer("LOGGED", strconv.FormatBool(logged), "RELATIONS", "{"+relations+"}").Replace(persistenceTemplate)
+}
+
+// ErrUnloggedData means that a handover would empty a relation, and that another attempt would too.
+var ErrUnloggedData = errors.New("unlogged tables or sequences cannot be kept")
+
+// A Carriage makes unlogged relations logged for the end of an epoch.
+type Carriage struct {
+	// Databases lists those that may have any.
+	Databases func() []uint32
+	// Anyway is for a server that stops whatever the outcome. It ends the sessions that are in the way, and keeps what it can.
+	Anyway bool
+	// Busy says that transactions are running, so that an empty table may not stay so.
+	Busy bool
+}
+
+// unloggedKeeper keeps relations from being turned back during a handover.
+type unloggedKeeper struct {
+	turn    *semaphore.Weighted
+	carried bool
+}
 
 type unloggedRelation struct {
-	OID      uint32
-	Name     string
-	Sequence bool
+	OID                     uint32
+	Name                    string
+	Prepared, Refers, Empty bool
+	Size                    int64
+	database                uint32
 }
 
-func (r unloggedRelation) hasData(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	if r.Sequence {
-		return r.hasMoved(ctx, conn)
-	}
-	// To plan a SELECT would run the functions in the table's indexes, as a superuser.
-	_, err := conn.PgConn().CopyTo(ctx, rowDetector{}, "copy "+r.Name+" to stdout")
-	if errors.Is(err, errRow) {
-		return true, nil
-	}
-	return false, err
+// CheckUnlogged changes nothing. It returns ErrUnloggedData if CarryUnlogged would.
+func (s *Services) CheckUnlogged(ctx context.Context, c Carriage) error {
+	found, err := s.findUnlogged(ctx, c)
+	_, _, left := chooseUnlogged(found, MostUnlogged)
+	return cmp.Or(left, err)
 }
 
-func (r unloggedRelation) hasMoved(ctx context.Context, conn *pgx.Conn) (moved bool, err error) {
-	tx, err := conn.Begin(ctx)
-	if err != nil {
+// CarryUnlogged reports whether it has changed anything, which a Barrier must then follow. It does so until EndCarriage, and an error names what is not kept.
+func (s *Services) CarryUnlogged(ctx context.Context, c Carriage) (changed bool, err error) {
+	if err := s.unlogged.turn.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
-	defer tx.Rollback(ctx) //nolint:errcheck // a failure closes the connection, to the same effect
-	if _, err := tx.Exec(ctx, viewSequence+r.Name); err != nil {
-		return false, err
-	}
-	var same bool
-	if err := tx.QueryRow(ctx, isViewOf, pgx.QueryExecModeExec, r.OID).Scan(&same); err != nil {
-		return false, err
-	} else if !same {
-		return false, fmt.Errorf("%s has just been replaced", r.Name)
-	}
-	err = tx.QueryRow(ctx, hasMoved, pgx.QueryExecModeExec, r.OID).Scan(&moved)
-	return moved, err
-}
-
-var errRow = errors.New("the table has a row")
-
-// rowDetector ends a COPY at its first row.
-type rowDetector struct{}
-
-func (rowDetector) Write([]byte) (int, error) { return 0, errRow }
-
-// UnloggedData describes a relation of that database whose content a promotion would discard, or returns "".
-func (s *Services) UnloggedData(ctx context.Context, oid uint32) (found string, err error) {
-	var database string
-	if err := s.general.QueryRow(ctx, `select coalesce((select datname::text from pg_database where oid = $1), '')`, oid).Scan(&database); err != nil || database == "" {
-		return "", err
-	}
-	err = s.visit(ctx, database, func(conn *pgx.Conn) error {
-		// It comes first, so that one which commits meanwhile is seen either way.
-		if err := conn.QueryRow(ctx, preparedDataQuery).Scan(&found); err != nil {
-			return err
-		} else if found != "" {
-			found += ", which a prepared transaction has changed, in the database " + database
-			return nil
+	defer s.unlogged.turn.Release(1)
+	s.unlogged.carried = true
+	// A session that no proxy holds may fill another table meanwhile.
+	for room := int64(MostUnlogged); ; {
+		found, err := s.findUnlogged(ctx, c)
+		chosen, rest, left := chooseUnlogged(found, room)
+		if err = errors.Join(left, err); err != nil && !c.Anyway {
+			return changed, err
 		}
-		rows, _ := conn.Query(ctx, unloggedDataQuery) // the rows carry the error
-		relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unloggedRelation])
-		for _, r := range relations {
-			if has, err := r.hasData(ctx, conn); err != nil {
-				return err
-			} else if has {
-				found = r.Name + " in the database " + database
-				return nil
+		done := 0
+		for database, relations := range chosen {
+			failure := s.makeLogged(ctx, database, relations)
+			if changed, err = true, errors.Join(err, failure); failure == nil {
+				done++
 			}
 		}
-		return err
-	})
-	if err != nil {
-		return "", fmt.Errorf("the database %s: %w", database, err)
+		if room = rest; done == 0 || err != nil {
+			return changed, err
+		}
 	}
-	return found, nil
+}
+
+// EndCarriage lets RestoreUnlogged work again.
+func (s *Services) EndCarriage() {
+	_ = s.unlogged.turn.Acquire(context.Background(), 1) // that context does not end
+	defer s.unlogged.turn.Release(1)
+	s.unlogged.carried = false
+}
+
+func (s *Services) findUnlogged(ctx context.Context, c Carriage) (all []unloggedRelation, err error) {
+	for _, oid := range c.Databases() {
+		err = errors.Join(err, s.visitUnlogged(ctx, oid, func(conn *pgx.Conn, database string) error {
+			if c.Anyway {
+				if _, err := conn.Exec(ctx, endLockers); err != nil {
+					return err
+				}
+			}
+			rows, _ := conn.Query(ctx, cargoQuery) // the rows carry the error
+			found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[unloggedRelation])
+			for _, r := range found {
+				if r.Name, r.database = r.Name+" in the database "+database, oid; !r.Empty || c.Busy {
+					all = append(all, r)
+				}
+			}
+			return err
+		}))
+	}
+	return all, err
+}
+
+// chooseUnlogged takes the smallest relations that fit, by database, and returns the room that remains. The error names the others.
+// Beside one that is left, no table with a foreign key is kept, since its rows might refer to none.
+func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unloggedRelation, rest int64, err error) {
+	slices.SortStableFunc(all, func(a, b unloggedRelation) int { return cmp.Compare(a.rank(), b.rank()) })
+	chosen, partial := map[uint32][]unloggedRelation{}, map[uint32]bool{}
+	var left []string
+	for _, r := range all {
+		switch cost := r.Size + relationCost; {
+		case !r.Prepared && cost <= room:
+			chosen[r.database], room = append(chosen[r.database], r), room-cost
+		case r.Empty:
+		case r.Prepared:
+			left, partial[r.database] = append(left, r.Name+", which a prepared transaction has locked"), true
+		default:
+			left, partial[r.database] = append(left, fmt.Sprintf("%s, with which they pass %d MB", r.Name, MostUnlogged>>20)), true
+		}
+	}
+	for database := range partial {
+		if chosen[database] = slices.DeleteFunc(chosen[database], func(r unloggedRelation) bool {
+			if r.Refers && !r.Empty {
+				left = append(left, r.Name+", which may refer to one of those")
+			}
+			return r.Refers
+		}); len(chosen[database]) == 0 {
+			delete(chosen, database)
+		}
+	}
+	if left != nil {
+		err = fmt.Errorf("%w: %s", ErrUnloggedData, strings.Join(left, "; "))
+	}
+	return chosen, room, err
+}
+
+// rank puts the empty tables last.
+func (r unloggedRelation) rank() int64 {
+	if r.Empty {
+		return MostUnlogged
+	}
+	return min(r.Size, MostUnlogged-1)
+}
+
+func (s *Services) makeLogged(ctx context.Context, database uint32, relations []unloggedRelation) error {
+	var oids, names []string
+	for _, r := range relations {
+		oids, names = append(oids, fmt.Sprint(r.OID)), append(names, r.Name)
+	}
+	script := []string{persistenceChange(strings.Join(oids, ","), true)}
+	for some := range slices.Chunk(oids, perNote) {
+		script = append(script, fmt.Sprintf(addNote, database, strings.Join(some, ",")))
+	}
+	err := s.visitUnlogged(ctx, database, func(conn *pgx.Conn, _ string) error {
+		return commitUnannounced(ctx, conn, script...)
+	})
+	if err != nil && sqlState(err) != lockNotAvailable {
+		err = fmt.Errorf("%w: %s: %w", ErrUnloggedData, strings.Join(names, "; "), err)
+	} else if err != nil {
+		err = fmt.Errorf("one of these unlogged relations is in use: %s: %w", strings.Join(names, "; "), err)
+	}
+	return err
+}
+
+// RestoreUnlogged implements server.UnloggedCarrier.
+func (s *Services) RestoreUnlogged(ctx context.Context) (err error) {
+	if err := s.unlogged.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.unlogged.turn.Release(1)
+	if s.unlogged.carried {
+		return nil
+	}
+	rows, _ := s.general.Query(ctx, notesQuery) // the rows carry the error
+	noted, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Database  uint32
+		Relations string
+	}])
+	for _, n := range noted {
+		forget, visited := fmt.Sprintf(dropNotes, n.Database), false
+		failure := s.visitUnlogged(ctx, n.Database, func(conn *pgx.Conn, _ string) error {
+			visited = true
+			return commitUnannounced(ctx, conn, persistenceChange(n.Relations, false), forget)
+		})
+		if code := sqlState(failure); visited && code != "" && code != lockNotAvailable && code != deadlockDetected && !strings.HasPrefix(code, interventionClass) {
+			failure = fmt.Errorf("%w: %w", server.ErrStaysLogged, failure)
+		} else if failure == nil && !visited {
+			_, failure = s.flushes.Exec(ctx, forget)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+const deadlockDetected, interventionClass = "40P01", "57"
+
+// commitUnannounced sends the commit by itself, so that work which ctx has given up cannot take effect later.
+func commitUnannounced(ctx context.Context, conn *pgx.Conn, statements ...string) error {
+	if err := conn.PgConn().Exec(ctx, beginUnannounced+";"+strings.Join(statements, ";")).Close(); err != nil {
+		return err
+	}
+	return conn.PgConn().Exec(context.WithoutCancel(ctx), "commit").Close()
+}
+
+// visitUnlogged passes over a database that is gone.
+func (s *Services) visitUnlogged(ctx context.Context, oid uint32, f func(conn *pgx.Conn, database string) error) error {
+	var database string
+	if err := s.general.QueryRow(ctx, `select coalesce((select datname::text from pg_database where oid = $1 and datconnlimit <> -2), '')`, oid).Scan(&database); err != nil || database == "" {
+		return err
+	}
+	err := s.visit(ctx, database, func(conn *pgx.Conn) error {
+		if err := conn.PgConn().Exec(ctx, unloggedSettings).Close(); err != nil {
+			return err
+		}
+		return f(conn, database)
+	})
+	if errors.Is(err, control.ErrNoDatabase) {
+		return fmt.Errorf("%w: the database %s takes no connections", ErrUnloggedData, database)
+	} else if err != nil {
+		return fmt.Errorf("the database %s: %w", database, err)
+	}
+	return nil
 }

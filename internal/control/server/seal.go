@@ -79,8 +79,9 @@ func (s *seal) commitBarrier(ctx context.Context) {
 }
 
 func (s *seal) run(ctx context.Context) {
-	began := time.Now()
+	began, restored := time.Now(), s.RestoreUnlogged(ctx)
 	release := sync.OnceFunc(func() {
+		<-restored
 		close(s.first)
 		s.timeline.note(sequencesSealed)
 	})

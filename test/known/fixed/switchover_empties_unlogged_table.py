@@ -1,38 +1,60 @@
-"""An operator's switchover does not empty an unlogged table unasked (operations.md, Switchover).
+"""Planned work never empties an unlogged table in silence (operations.md, Unlogged tables).
 
-Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again with a used unlogged sequence,
-with an emptied table, and with --empty-unlogged.
-Expected: the first two are refused and change nothing, and the others succeed.
-Before: each succeeded, and the row was gone.
+Versions: 15 and 18
+Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again while a direct connection has locked a table
+in a second database, and then with too large a table, without and with --empty-unlogged. Send SIGTERM beside such a table and a small one.
+Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The agent keeps the small table,
+names the large one and exits with 1.
+Before: each switchover succeeded, and the row was gone.
 """
 
-from lib import background, case, value, wait_for
+from lib import Hosts, background, case, value, wait_for
+
+STATE = """SELECT (SELECT count(*) FROM "Cache") || relpersistence::text FROM pg_class WHERE relname = 'Cache'"""
+LARGE = "CREATE UNLOGGED TABLE large WITH (fillfactor = 10) AS SELECT repeat('x', 500) FROM generate_series(1, 33000)"  # a page a row
 
 
 def steps(db):
-    db.setup('CREATE UNLOGGED TABLE "Cache" (n serial PRIMARY KEY)', "CREATE UNLOGGED SEQUENCE tickets")
-    wait_for(db.could_switch_over, "the standbys are not ready")
-    primary, writer = db.primary(), db.connect()
+    def ready():
+        wait_for(db.could_switch_over, "the standbys are not ready")
+        return db.primary()
 
-    def refused(result, name):
-        assert result.returncode != 0 and name in result.stderr and "--empty-unlogged" in result.stderr, f"{name} did not stop it: {result}"
+    def refused(*words):
+        primary, result = ready(), db.holdfast("switchover", "--timeout", "2s")
+        assert result.returncode != 0 and all(word in result.stderr for word in words), f"{words[0]} did not stop it: {result}"
         assert db.primary() == primary, "the primary has changed"
+        assert (state := db.once(STATE)) == "1u", f"after a refusal the table is {state}"
 
+    db.setup('CREATE UNLOGGED TABLE "Cache" (n serial PRIMARY KEY)', "CREATE DATABASE other")
+    db.setup("CREATE UNLOGGED TABLE locked AS SELECT 1", dbname="other")
+    ready()
+    writer = db.connect()
     writer.execute('BEGIN; INSERT INTO "Cache" DEFAULT VALUES')
     switchover = background(db.holdfast, "switchover")
     wait_for(lambda: any("beginning a switchover" in log.read_text(errors="replace") for log in db.root.rglob("*.log")), "the switchover did not begin")
     writer.execute("COMMIT")
-    refused(switchover.result(), '"Cache"')
-    assert value(writer, 'SELECT count(*) FROM "Cache"') == 1, "the row is gone"
+    assert switchover.result().returncode == 0, switchover.result().stderr
+    assert value(writer, STATE) == "1u", "the row is gone"
 
-    writer.execute("""DELETE FROM "Cache"; SELECT nextval('tickets')""")
-    refused(db.holdfast("switchover"), "tickets")
+    with db.server(dbname="other") as locker:
+        locker.execute("BEGIN; TABLE locked")
+        refused("locked", "--empty-unlogged")
+    db.setup(LARGE)
+    refused("large", "--empty-unlogged")
+    result = db.holdfast("switchover", "--empty-unlogged")
+    assert result.returncode == 0, result.stderr
 
-    for sql, flags in ("DROP SEQUENCE tickets", []), ('INSERT INTO "Cache" VALUES (2)', ["--empty-unlogged"]):
-        db.setup(sql)
-        wait_for(db.could_switch_over, "the standbys are not ready")
-        result = db.holdfast("switchover", *flags)
-        assert result.returncode == 0, f"after {sql}: {result.stderr}"
+    db.stop()
+    hosts = Hosts(db)
+    hosts.power_on(*db.nodes)
+    primary = ready()
+    db.server().execute(f'DROP TABLE large; {LARGE}; INSERT INTO "Cache" VALUES (7)')
+    hosts.agents[primary].terminate()
+    code, log = hosts.agents[primary].wait(), (db.root / f"{primary}.log").read_text()
+    assert code == 1 and "public.large in the database app" in log, f"the agent has ended with {code}: {log[-500:]}"
+    hosts.power_on(primary)
+    ready()
+    wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
 
 
 case(steps)
