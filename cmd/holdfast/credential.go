@@ -21,8 +21,8 @@ Run it on a database host. On each proxy's host, save the line beside the
 configuration as ` + config.CredentialFile + `, or name it in proxy.credential.
 
 Once the cluster has opened, the credential names it and its voters, and a proxy
-serves no other. Print it again, and reload the proxies, after a cluster of one has
-grown, and after a restore or anything else that founds the cluster again.
+serves no other. Print it again, and reload the proxies, after a restore or anything
+else that founds the cluster again. One that names no cluster never serves a trial.
 
 The credential lets a proxy serve clients. It does not give the secret, any
 role's login, or the operator's commands.`,

@@ -106,6 +106,7 @@ func (a *Agent) prepare() (err error) {
 		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
 		WantsCauses: func() bool { return a.published.snapshot().WantsCauses },
 		SharesFiles: func() bool { return a.published.snapshot().SharesFiles },
+		LastRecord:  func() cluster.Record { return a.published.snapshot().Record },
 		Record:      a.published.record, Members: a.published.members, Changed: a.observeNow, Exited: func() { go a.post((*cluster.Node).Exited) },
 	})
 	if err != nil {

@@ -29,6 +29,7 @@ const (
 	switchoverPath = "/agent/1/switchover"
 	removePath     = "/agent/1/remove"
 	readmitPath    = "/agent/1/readmit"
+	endTrialPath   = "/agent/1/end-trial"
 	// AcceptLossPath is answered in earnest only by the agents of package observe.
 	AcceptLossPath = "/agent/1/accept-loss"
 )
@@ -62,6 +63,9 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	handle(mux, removePath, func(ctx context.Context, r request) (cluster.Record, error) { return a.remove(ctx, r.Member) })
 	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {
 		return a.store.Update(ctx, func(record *cluster.Record) bool { return record.Readmit(r.Member) })
+	})
+	handle(mux, endTrialPath, func(ctx context.Context, _ request) (cluster.Record, error) {
+		return a.store.Update(ctx, (*cluster.Record).EndTrial)
 	})
 	handle(mux, AcceptLossPath, func(context.Context, request) (any, error) {
 		return nil, errors.New("this is only for a cluster that Patroni manages; Holdfast's own failover cannot be forced")

@@ -117,6 +117,12 @@ func (c *Client) AcceptLoss(ctx context.Context) error {
 	return err
 }
 
+// EndTrial has a trial take the place of the cluster that its database came from.
+func (c *Client) EndTrial(ctx context.Context) error {
+	_, err := c.callAny(ctx, endTrialPath, "")
+	return err
+}
+
 // Remove takes a standby out of the cluster, and waits until no quorum counts on it.
 func (c *Client) Remove(ctx context.Context, name string) error {
 	if _, err := c.Record(ctx); err != nil { // the primary may be able to do without etcd's majority

@@ -82,10 +82,10 @@ func (p *published) refresh() {
 		return // the cluster has moved, and the record would send proxies to its old addresses
 	}
 	state := server.State{
-		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Follows: s.Follows,
+		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Trial: s.Record.Trial, Follows: s.Follows,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Quorum: s.Quorum.Need, Braking: s.Braking,
 	}
-	if s.Opening > state.Epoch {
+	if s.Opening > state.Epoch && state.Epoch > 0 { // before the first, nobody can say which cluster this is
 		state.Opening = s.Opening
 	}
 

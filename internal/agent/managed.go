@@ -90,6 +90,11 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	if m.published.snapshot().Self.Slots.Lacks {
 		findings = append(findings, control.Finding{Text: "it has no copy of a failover slot, which a failover to it would lose; holdfast status says why"})
 	}
+	if m.published.snapshot().Record.Trial {
+		findings = append(findings, control.Finding{Text: "the cluster is a trial; " + cluster.TrialLimits})
+	} else if m.server.RunsAsTrial() {
+		findings = append(findings, control.Finding{Severe: true, Text: "its server was started in a trial, and has no archive and no subscriptions until it is restarted"})
+	}
 	if lack := m.server.Ungated(); lack != "" {
 		findings = append(findings, control.Finding{Text: lack})
 	}

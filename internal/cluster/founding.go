@@ -13,3 +13,13 @@ func (h History) FoundedOn() uint64 {
 
 // Founds reports whether a step from a timeline to a later epoch is as long as that of a founding.
 func Founds(timeline, epoch uint64) bool { return epoch-timeline > foundingGap }
+
+// TrialLimits tells the operator what Record.Trial means.
+const TrialLimits = "it archives nothing, runs no subscriptions, and is served only by proxies whose credential names it, until 'holdfast adopt --replace'"
+
+// EndTrial is a Change.
+func (r *Record) EndTrial() bool {
+	was := r.Trial
+	r.Trial = false
+	return was
+}

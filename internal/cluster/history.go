@@ -132,6 +132,8 @@ type Settled struct {
 	Undelayed bool `json:",omitempty"`
 	// Adopted says that the database has been brought along for a new cluster, and has not been promoted since.
 	Adopted bool `json:",omitempty"`
+	// Trial is what Record.Trial becomes if a cluster is founded on this database.
+	Trial bool `json:",omitempty"`
 	// Ahead is the newest change in its tables, if the log has lost that with an old disk.
 	Ahead LSN `json:",omitempty"`
 	// Torn is set if that is certain, and tells the operator what to do. Its tables have part of a lost transaction, so it never wins.

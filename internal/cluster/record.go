@@ -40,6 +40,8 @@ type Record struct {
 	System  string // see Settled.System; empty until an epoch has opened
 	// Founding tells this cluster from another that was founded on the same database. An earlier release left it zero.
 	Founding uint64 `json:",omitempty"`
+	// Trial says that it was founded on a copy, and has not been told to replace the cluster which that came from. See TrialLimits.
+	Trial bool `json:",omitempty"`
 
 	// Claimed is the highest epoch that anyone has begun. No node has promised
 	// more, so it stands in for any promise that a restarted node has lost.

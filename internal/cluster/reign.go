@@ -232,7 +232,7 @@ func (n *Node) open() {
 	case !r.barrier:
 		n.begin(Op{Kind: OpBarrier}, func(Result) { r.barrier = true })
 	case n.released >= a.Record.Epoch || n.since(r.appointedAt) >= a.LeaseLeft:
-		system, voters := n.system(), r.voters
+		system, trial, voters := n.system(), n.server.settled.Trial, r.voters
 		failover := Failover{
 			Epoch: n.promised, From: a.Record.Primary, To: n.name(), Reason: a.Reason,
 			At: n.now.Round(0), Took: a.Elapsed + n.since(r.appointedAt),
@@ -244,6 +244,8 @@ func (n *Node) open() {
 			if rec.Epoch > 0 {
 				kept := rec.Failovers[max(0, len(rec.Failovers)+1-keptFailovers):]
 				rec.Failovers = append(slices.Clone(kept), failover)
+			} else {
+				rec.Trial = trial
 			}
 			rec.Claimed, rec.Epoch, rec.Primary, rec.System = failover.Epoch, failover.Epoch, failover.To, system
 			rec.Voters, rec.Next, rec.Unclaimed = voters, nil, nil

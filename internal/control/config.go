@@ -13,6 +13,8 @@ type ClientConfig struct {
 	Secret, Credential string
 	Name, Zone         string // of this proxy, for display
 	Logger             *slog.Logger
+	// SeenDir is where a proxy notes the voters that it has seen. With none, they last as long as its process.
+	SeenDir string
 	// Routes maps an address that the cluster advertises to the one to dial in
 	// its place. Views carry the mapped addresses.
 	Routes map[string]string

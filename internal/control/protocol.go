@@ -106,6 +106,7 @@ type Report struct {
 type Update struct {
 	Node    string // the agent's own
 	Cluster string `json:",omitempty"` // whose epoch that is; empty before the first, from an earlier release and under Patroni
+	Trial   bool   `json:",omitempty"` // only a proxy whose credential names that cluster may serve it
 	Epoch   uint64
 	Primary string
 	Nodes   []Node

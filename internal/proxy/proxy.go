@@ -4,12 +4,14 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -152,6 +154,7 @@ func configure(f *config.File, files config.Contents, path, version string, log 
 	}
 	f.ForgetAgentSecrets()
 	link := f.Control(log)
+	link.SeenDir = filepath.Join(cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Dir(path)), "proxy-seen")
 	if link.Name == "" {
 		host, _ := os.Hostname()
 		_, port, _ := net.SplitHostPort(f.Proxy.Listen)

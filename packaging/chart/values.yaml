@@ -34,6 +34,8 @@ proxies:
   serviceType: ClusterIP
   # A Secret of the type kubernetes.io/tls, for clients. Without one, the chart makes a self-signed certificate.
   tlsSecret: ""
+  # A Secret whose key "credential" has what 'holdfast credential' prints in an agent's pod. A trial of a backup needs one.
+  credentialSecret: ""
   # Who may connect, as peers of a NetworkPolicy. If there are none, anybody may.
   clientsFrom: []
   # Who may read the status page and the metrics, which have no login. If there are none, nobody may.

@@ -39,6 +39,8 @@ type Options struct {
 	Log *slog.Logger
 	// Record waits until the cluster's record is known for certain.
 	Record func(context.Context) (cluster.Record, error)
+	// LastRecord is the record as far as it is known.
+	LastRecord func() cluster.Record
 	// Members names the cluster's nodes, or none while they are not known. Only Status calls it.
 	Members func() []string
 	// Peers is the addresses of the other members' servers, in the order of their names.

@@ -38,7 +38,7 @@ func (s *Server) inspectData(ctx context.Context) (bool, error) {
 		return true, s.finishRestore(ctx)
 	}
 	// A backup of one cluster, which is to found another, has the file too.
-	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.opts.Adopt && s.isSeed(ctx) {
+	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.mayAdopt() && s.isSeed(ctx) {
 		return true, s.adopt(ctx)
 	}
 	if err == nil && s.isBackup() { // in a cluster that has opened, it is only an old disk
@@ -54,13 +54,13 @@ func (s *Server) adopt(ctx context.Context) error {
 	if s.isBackup() {
 		return s.adoptBackup(ctx)
 	}
-	if !s.opts.Adopt {
+	if !s.mayAdopt() {
 		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
 	}
 	if err := s.checkFounding(ctx); err != nil {
 		return err
 	}
-	control, err := s.controlData(ctx)
+	control, err := s.checkFinished(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,6 +77,9 @@ func (s *Server) adopt(ctx context.Context) error {
 	if err := s.checkCommandLine(ctx); err != nil {
 		return err
 	}
+	if err := s.checkCatalogs(ctx); err != nil {
+		return err
+	}
 	if err := s.takeOverUpgraded(ctx, control); err != nil {
 		return err
 	}
@@ -85,6 +88,22 @@ func (s *Server) adopt(ctx context.Context) error {
 	}
 	if s.isBackup() {
 		return s.adoptBackup(ctx)
+	}
+	wasRun := exists(s.dataPath(formatFile)) || s.archive.asked.note != ""
+	return s.takeOver(ctx, wasRun && (!s.isOwn() || !s.isAdopted()))
+}
+
+// takeOver is the last step of an adoption.
+func (s *Server) takeOver(ctx context.Context, isCopy bool) error {
+	record, err := s.opts.Record(ctx)
+	if err == nil && record.Epoch == 0 { // or else a cluster of one takes its own database back
+		err = s.settleHeritage(ctx, isCopy)
+	}
+	if isCopy && !s.isTrial() {
+		err = errors.Join(err, s.checkTimeline(ctx))
+	}
+	if err != nil {
+		return err
 	}
 	return s.install(ctx)
 }
@@ -145,15 +164,15 @@ func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
 
 // runAlone runs statements in a stopped primary, and returns what the server prints.
 func (s *Server) runAlone(ctx context.Context, statements ...string) ([]byte, error) {
-	return s.runAloneWith(ctx, nil, statements)
+	return s.runAloneIn(ctx, "postgres", nil, statements)
 }
 
-func (s *Server) runAloneWith(ctx context.Context, moreArgs, statements []string) ([]byte, error) {
+func (s *Server) runAloneIn(ctx context.Context, database string, moreArgs, statements []string) ([]byte, error) {
 	args, err := s.privateArgs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"postgres"})...)
+	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"--", database})...)
 	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
 	return engine.Output(cmd)
 }
@@ -165,12 +184,16 @@ func (s *Server) askAlone(ctx context.Context, queries ...string) ([]string, err
 	return s.askAloneWith(ctx, nil, queries...)
 }
 
-func (s *Server) askAloneWith(ctx context.Context, moreArgs []string, queries ...string) (answers []string, err error) {
+func (s *Server) askAloneWith(ctx context.Context, moreArgs []string, queries ...string) ([]string, error) {
+	return s.askAloneIn(ctx, "postgres", moreArgs, queries...)
+}
+
+func (s *Server) askAloneIn(ctx context.Context, database string, moreArgs []string, queries ...string) (answers []string, err error) {
 	statements := []string{"set search_path = pg_catalog"}
 	for _, query := range queries {
 		statements = append(statements, "select concat('x', encode(convert_to(("+strings.ReplaceAll(query, "\n", " ")+")::text, 'UTF8'), 'hex')) as answer")
 	}
-	output, err := s.runAloneWith(ctx, moreArgs, statements)
+	output, err := s.runAloneIn(ctx, database, moreArgs, statements)
 	for _, match := range aloneAnswer.FindAllSubmatch(output, -1) {
 		text, _ := hex.DecodeString(string(match[1])) // the server has encoded it
 		answers = append(answers, string(text))
@@ -183,12 +206,6 @@ func (s *Server) askAloneWith(ctx context.Context, moreArgs []string, queries ..
 
 // install gives a stopped primary the agent's role, without letting anyone connect.
 func (s *Server) install(ctx context.Context, statements ...string) error {
-	if err := s.spareSourcesArchive(ctx); err != nil {
-		return err
-	}
-	if err := s.spareSourcesSubscriptions(ctx); err != nil {
-		return err
-	}
 	verifier, err := quickVerifier(s.opts.AgentPassword)
 	if err != nil {
 		return err
@@ -200,15 +217,15 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}
-	if err := s.tools.write(s.adoptedPath(), nil); err != nil {
+	if err := errors.Join(s.tools.write(s.adoptedPath(), nil), s.noteOwned()); err != nil {
 		return err
 	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
 	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
-	return errors.Join(removeIfExists(s.dataPath(lastStartFile), s.dataPath(archiversFile), s.dataPath(holeFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
-		s.tools.write(s.dataPath(originFile), []byte(thisHost()+"\n")), s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
+	return errors.Join(removeIfExists(s.dataPath(lastStartFile), s.dataPath(archiversFile), s.dataPath(originFile), s.dataPath(holeFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
+		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
 // adoptedPath exists from an adoption until the promotion. Meanwhile no other node can have a copy of that database.

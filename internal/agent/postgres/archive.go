@@ -26,7 +26,9 @@ const (
 	// in the data directory, so that a rewind or a copy brings the one that fits.
 	// A zero mark says that PostgreSQL's own account is true, as it is of a server that was never a standby.
 	archivedFile = "holdfast.archived"
-	archiveSlot  = "holdfast_archive"
+	// archiversFile exists once the cluster has had an archive. An earlier release takes an empty one for none.
+	archiversFile = archivedFile + ".by"
+	archiveSlot   = "holdfast_archive"
 )
 
 // archiving is the server's settings, as Status has read them.
@@ -52,10 +54,9 @@ type archiveKeeper struct {
 	refusals refusals
 	backlog  backlog
 
-	archivers  string // the text of archiversFile
-	hole       string // and of holeFile
+	archives   bool   // archiversFile exists
+	hole       string // the text of holeFile
 	reviewedAt time.Time
-	originAt   time.Time
 	isNew      bool // the mark on the disk may be from before there was an archive
 
 	note          string // see noteForUpgrade; empty if it has to be read
@@ -65,10 +66,8 @@ type archiveKeeper struct {
 	wakes atomic.Bool // see refusals.wake
 
 	// These belong to the ops.
-	overwriting  string // an archive_command that was seen to
-	trial        error  // see spareSourcesArchive
-	trialGrounds string
-	asked        struct{ system, note string } // see takeOverUpgraded
+	overwriting string                        // an archive_command that was seen to
+	asked       struct{ system, note string } // see takeOverUpgraded
 
 	mu        sync.Mutex
 	settings  archiving
@@ -126,13 +125,13 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	if instance != k.instance {
 		k.instance, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, nil, 0, time.Time{}, 0, refusals{}
 		k.mark, k.known = s.readMark()
-		k.archivers, k.hole, k.backlog, k.note = s.readArchivers(), s.readHole(), backlog{}, ""
-		k.isNew, k.originAt = k.archivers == "", time.Time{}
+		k.archives, k.hole, k.backlog, k.note = exists(s.dataPath(archiversFile)), s.readHole(), backlog{}, ""
+		k.isNew = !k.archives
 		k.mu.Lock()
 		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
 	}
-	mark, hole, owed := k.mark, k.hole, a.mode != "off" || k.archivers != ""
+	mark, hole, owed := k.mark, k.hole, a.mode != "off" || k.archives
 	switch beat := s.opts.Leader(); {
 	case !standby && a.mode == "off":
 		if !owed { // or else the next primary that archives has to make up for this one
@@ -166,7 +165,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	if instance != s.Instance() {
 		return nil // the data may be another's by now
 	}
-	err = errors.Join(s.noteOrigin(ctx, owed), s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
+	err = errors.Join(s.followHeritage(), s.noteArchive(owed), s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
 		history, unread := s.readHistory(k.noted)
@@ -182,6 +181,14 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	}
 	if !standby {
 		err = errors.Join(err, s.anchorRole(ctx, instance))
+	}
+	return err
+}
+
+func (s *Server) noteArchive(owed bool) (err error) {
+	if k := &s.archive; owed && !k.archives {
+		err = s.tools.write(s.dataPath(archiversFile), []byte("This cluster has had an archive.\n"))
+		k.archives = err == nil
 	}
 	return err
 }

@@ -69,10 +69,15 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 }
 
 // checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.
-func (a *archiveAccess) checkTimeline(ctx context.Context, args []string) error {
-	if exists(a.dataPath(restoringFile)) { // the agent has only just recovered it
+func (s *Server) checkTimeline(ctx context.Context) error {
+	if exists(s.dataPath(restoringFile)) { // the agent has only just recovered it
 		return nil
 	}
+	a, args, err := s.openPrivateArchive(ctx)
+	if a == nil {
+		return err
+	}
+	defer os.RemoveAll(a.dir)
 	control, err := a.controlData(ctx)
 	if err != nil {
 		return err
@@ -128,6 +133,16 @@ func (s *Server) openArchive(ctx context.Context, args []string) (*archiveAccess
 		return nil, err
 	}
 	return a, nil
+}
+
+// openPrivateArchive is openArchive for a database that the agent has yet to run. It also returns the privateArgs.
+func (s *Server) openPrivateArchive(ctx context.Context) (*archiveAccess, []string, error) {
+	args, err := s.privateArgs(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := s.openArchive(ctx, args)
+	return a, args, err
 }
 
 // run reports whether a command has succeeded for a file of that name. A status above 125 is no answer, as for the server.

@@ -72,6 +72,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		Peers:       func() []string { return *n.peers.Load() }, Leader: func() *cluster.Heartbeat { return n.beats.Load().Load() }, Changed: func() {},
 		Log: slog.New(slog.NewTextHandler(&n.log, nil)), Exited: func() { n.exited <- struct{}{} },
 	}
+	opts.LastRecord = func() cluster.Record { return cluster.Record{} }
 	for _, f := range change {
 		f(&opts)
 	}

@@ -38,11 +38,11 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 	switch timelines, err := s.historyFiles(); {
 	case err != nil:
 		return false, err
-	case mayFound(record) && s.opts.Adopt:
+	case mayFound(record) && s.mayAdopt():
 		return true, s.adopt(ctx)
 	case mayFound(record):
 		return true, nil
-	case !s.opts.Adopt && slices.Max(append(timelines, 1)) > record.Claimed:
+	case !s.mayAdopt() && slices.Max(append(timelines, 1)) > record.Claimed:
 		return false, s.disown("the database was restored from a backup")
 	}
 	return false, s.errFounded("was run without the agent, and may hold writes that the cluster lacks")
@@ -94,5 +94,5 @@ func (s *Server) isAttempt(ctx context.Context) bool {
 		return false
 	}
 	control, _ := s.controlData(ctx) // initdb writes it late
-	return control.number("Latest checkpoint's TimeLineID") <= 1 && !s.opts.Adopt
+	return control.number("Latest checkpoint's TimeLineID") <= 1 && !s.mayAdopt()
 }

@@ -15,8 +15,11 @@ import (
 // databaseNames is what belongs to the database at the top of a data directory, beside what is omitted from a backup.
 var databaseNames = []string{
 	"PG_VERSION", "base", "global", "pg_commit_ts", "pg_logical", "pg_multixact", "pg_stat", "pg_tblspc", "pg_twophase", "pg_wal", "pg_xact",
-	autoConf, standbySignal, recoverySignal, "promote", formatFile, restoringFile, archivedFile, archiversFile, originFile, holeFile, baseFile,
+	autoConf, standbySignal, recoverySignal, "promote", formatFile, restoringFile, archivedFile, archiversFile, originFile, orderFile, trialFile, holeFile, baseFile,
 }
+
+// originFile is left from an earlier release.
+const originFile = "holdfast.origin"
 
 func isOmitted(name string) bool {
 	return slices.ContainsFunc(omitted, func(prefix string) bool { return strings.HasPrefix(name, prefix) })

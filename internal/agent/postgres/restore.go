@@ -39,18 +39,24 @@ func (s *Server) isSeed(ctx context.Context) bool {
 // has no restore_command, and would end without a word at the log that the backup came with.
 func (s *Server) adoptBackup(ctx context.Context) error {
 	switch {
-	case !s.opts.Adopt:
-		return fmt.Errorf("%s holds a backup; set adopt = true to found a cluster on it, or empty it", s.opts.DataDir)
+	case !s.mayAdopt():
+		return fmt.Errorf("%s holds a backup; run 'holdfast adopt --trial' or 'holdfast adopt --replace' to found a cluster on it, or empty it", s.opts.DataDir)
 	case !exists(s.dataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
 		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.opts.DataDir, recoverySignal)
 	}
 	if err := s.checkFounding(ctx); err != nil {
 		return err
 	}
+	if _, err := s.checkFinished(ctx); err != nil {
+		return err
+	}
 	if err := s.checkBackupsConf(); err != nil {
 		return err
 	}
 	if err := s.keepStockDefaults(); err != nil {
+		return err
+	}
+	if err := s.checkOrder(ctx); err != nil {
 		return err
 	}
 	// An earlier attempt may have begun to replay. A skip replays nothing, and the check would drop its history files.
@@ -139,7 +145,10 @@ func (s *Server) finishRestore(ctx context.Context) error {
 	if err := s.editOverrides(func(o overrides) { delete(o, "recovery_min_apply_delay") }); err != nil {
 		return err
 	}
-	if err := s.install(ctx); err != nil {
+	if err := s.checkCatalogs(ctx); err != nil {
+		return err
+	}
+	if err := s.takeOver(ctx, true); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(s.dataPath(restoringFile)), syncDir(s.opts.DataDir))

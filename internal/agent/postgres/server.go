@@ -134,6 +134,9 @@ func reachable(listen string) string {
 // Inspect implements engine.Engine.
 func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 	found, err := s.inspect(ctx)
+	if err == nil && found.HasData && found.Instance == "" {
+		err = s.inspectHeritage(ctx)
+	}
 	found.Remains = !found.HasData && (s.readProgress().Promoted || exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()))
 	return found, err
 }
@@ -246,7 +249,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	if err := removeIfExists(s.dataPath("postmaster.pid"), s.dataPath(recoverySignal), s.dataPath("promote")); err != nil {
 		return err
 	}
-	if err := errors.Join(s.tools.write(s.dataPath(standbySignal), nil), s.barTablespaces(false)); err != nil {
+	if err := errors.Join(s.tools.write(s.dataPath(standbySignal), nil), s.barTablespaces(false), s.noteOwned()); err != nil {
 		return err
 	}
 	args, err := s.makeRoomForSlots(ctx, append(s.serverArgs(), moreArgs...))
@@ -329,17 +332,23 @@ func (s *Server) awaitStart(ctx context.Context, ready func() (bool, error)) err
 
 // strayServer finds a server on the data directory that no agent has started.
 func (s *Server) strayServer() error {
+	if pid := s.serverInData(); pid != 0 && !s.process.Started(pid) {
+		return fmt.Errorf("a server that this agent did not start (process %d) is using %s; stop it", pid, s.opts.DataDir)
+	}
+	return nil
+}
+
+// serverInData is the process that runs on the data directory, or zero.
+func (s *Server) serverInData() int {
 	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // absent after a clean stop
 	pid, _, _ := strings.Cut(string(text), "\n")
 	pid = strings.TrimPrefix(pid, "-") // a single-user server's
-	if number, err := strconv.Atoi(pid); err != nil || s.process.Started(number) {
-		return nil
-	}
+	number, err := strconv.Atoi(pid)
 	data, dataErr := os.Stat(s.opts.DataDir)
-	if cwd, err := os.Stat("/proc/" + pid + "/cwd"); err == nil && dataErr == nil && os.SameFile(cwd, data) {
-		return fmt.Errorf("a server that this agent did not start (process %s) is using %s; stop it", pid, s.opts.DataDir)
+	if cwd, cwdErr := os.Stat("/proc/" + pid + "/cwd"); cmp.Or(err, dataErr, cwdErr) != nil || !os.SameFile(cwd, data) {
+		return 0
 	}
-	return nil
+	return number
 }
 
 // takesConnections reads the status line of the postmaster's file, as pg_ctl does.

@@ -265,6 +265,9 @@ func (s *Server) serverArgs() []string {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		args = append(args, "-c", name+"="+settings[name])
 	}
+	if s.isTrial() {
+		args = append(args, trialArgs...)
+	}
 	return args
 }
 

@@ -30,7 +30,8 @@ const (
    and not (subdisableonerr and exists (select from pg_locks l where l.pid = w.pid and relation = 'pg_subscription'::regclass))`
 
 	// Each table that is being synchronised has an origin, and those are listed in every database.
-	syncing = ` from pg_subscription s join pg_replication_origin on starts_with(roname, format('pg_%s_', s.oid)) and subenabled `
+	syncing = ` from pg_subscription s join pg_replication_origin on starts_with(roname, format('pg_%s_', s.oid))
+  and subenabled and current_setting('max_logical_replication_workers') <> '0' `
 	// syncingQuery gives those subscriptions by database, and syncWorkersQuery each origin's worker, or zero.
 	syncingQuery     = `select json_object_agg(datname, ids) from (select subdbid, array_agg(distinct s.oid::int8) ids` + syncing + `group by 1) s join pg_database d on d.oid = subdbid`
 	syncWorkersQuery = `select json_object_agg(roname, coalesce(pid, 0))` + syncing + `left join pg_stat_subscription on roname = format('pg_%s_%s', subid, relid)`

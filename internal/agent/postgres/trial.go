@@ -1,85 +1,128 @@
 package postgres
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
 )
 
-// A restore follows the latest timeline in the archive. So a trial of a backup that archives where its source does
-// leads every later restore away from the real cluster. An adoption that may be such a trial stops before it has archived anything.
+// A copy of a database can share everything with its source: the secret, the host, the addresses and the settings. So nothing shows whether it
+// is a restore or a trial. A cluster that is founded on one is a trial until the operator says otherwise. See journal/founding-inherits-nothing.md.
 
-// sourcePatience is how long a server of the backup's cluster gets to answer.
-const sourcePatience = 2 * time.Second
+// Order is what 'holdfast adopt' has said of the next cluster to be founded on a data directory.
+type Order string
 
-// spareSourcesArchive comes before a stopped database that some cluster has run gets this one's password.
-func (s *Server) spareSourcesArchive(ctx context.Context) error {
-	if !exists(s.dataPath(formatFile)) && !s.isUpgraded() {
-		return nil
-	}
-	args, err := s.privateArgs(ctx)
+const (
+	// Trial is a cluster that leaves its source's archive, subscriptions and proxies alone.
+	Trial Order = "trial"
+	// Replace is a cluster that takes them over.
+	Replace Order = "replace"
+)
+
+const (
+	// orderFile holds an Order until a cluster has opened. It names the files as they were placed, so a copy of it says nothing.
+	orderFile = "holdfast.adopt"
+	// trialFile is in every data directory of a trial. It follows cluster.Record.Trial once the cluster has opened.
+	trialFile = "holdfast.trial"
+)
+
+// trialArgs outrank every settings file.
+var trialArgs = []string{"-c", "archive_mode=off", "-c", "max_logical_replication_workers=0"}
+
+// GiveOrder leaves it for the agent of those directories, which may be running.
+func GiveOrder(opts engine.Options, order Order) error {
+	tools, err := findTools(opts)
 	if err != nil {
 		return err
 	}
-	a, err := s.openArchive(ctx, args)
-	if err != nil {
-		return err
+	s := &Server{opts: opts, tools: tools}
+	if s.placed() == 0 {
+		return fmt.Errorf("%s holds no database; put it there first, or set agent.data_dir", opts.DataDir)
 	}
-	if a == nil {
-		return s.withdrawOffers()
+	if s.isOwn() && !exists(s.dataPath(restoringFile)) && s.serverInData() != 0 {
+		return fmt.Errorf("a server runs on %s, and its cluster has yet to open; stop it and its agent first", opts.DataDir)
 	}
-	defer os.RemoveAll(a.dir)
-	// Each look costs the log a segment, and the archive a file.
-	from := s.readOrigin()
-	grounds := fmt.Sprint(a.command, s.readArchivers(), from)
-	if k := &s.archive; k.trial != nil && k.trialGrounds == grounds {
-		return k.trial
-	}
-	why, err := s.mayBeTrial(ctx, from, !from.stated || exists(s.dataPath(archiversFile)))
-	if err != nil {
-		return err
-	} else if why == "" {
-		return a.checkTimeline(ctx, args)
-	}
-	if apart, err := a.isApart(ctx); apart || err != nil {
-		return err
-	}
-	s.archive.trialGrounds, s.archive.trial = grounds, fmt.Errorf("%s comes from a cluster that %s, and would spoil its restores by writing to its archive; "+
-		"for a trial, turn archive_mode off, or name another archive and its restore_command in agent.settings; "+
-		"to replace that cluster, stop it for good, use its secret, and make %s an empty file", s.opts.DataDir, why, s.dataPath(originFile))
-	return s.archive.trial
+	return tools.write(s.dataPath(orderFile), s.orderText(order))
 }
 
-// spareSourcesSubscriptions disables those of a possible trial, which would take rows from the slots that its source reads.
-func (s *Server) spareSourcesSubscriptions(ctx context.Context) error {
-	if !exists(s.dataPath(formatFile)) && !s.isUpgraded() && s.archive.asked.note == "" {
+func (s *Server) orderText(order Order) []byte { return fmt.Appendf(nil, "%s %d\n", order, s.placed()) }
+
+// order is empty if there is none.
+func (s *Server) order() Order {
+	text, _ := os.ReadFile(s.dataPath(orderFile))
+	for _, order := range []Order{Trial, Replace} {
+		if bytes.Equal(text, s.orderText(order)) {
+			return order
+		}
+	}
+	return ""
+}
+
+func (s *Server) mayAdopt() bool { return s.opts.Adopt || s.order() != "" }
+
+func (s *Server) isTrial() bool { return exists(s.dataPath(trialFile)) || s.opts.LastRecord().Trial }
+
+// ownedPath says which files this agent has run or adopted.
+func (s *Server) ownedPath() string { return s.serverPath("owned") }
+
+func (s *Server) noteOwned() error {
+	return s.tools.writeQuickly(s.ownedPath(), strconv.FormatInt(s.placed(), 10))
+}
+
+// isOwn is false for a data directory that has been brought here.
+func (s *Server) isOwn() bool {
+	text, _ := os.ReadFile(s.ownedPath())
+	if len(text) == 0 { // an earlier release wrote none
+		return s.hasRun()
+	}
+	return string(text) == strconv.FormatInt(s.placed(), 10)
+}
+
+// checkOrder refuses a copy that would archive, unless there is an order. As a trial it would go without the backups that it may be meant to have.
+func (s *Server) checkOrder(ctx context.Context) error {
+	if s.order() != "" {
 		return nil
 	}
-	names, err := s.askAlone(ctx, "select string_agg(subname, ', ') from pg_subscription where subenabled")
-	if err != nil || names[0] == "" {
+	a, _, err := s.openPrivateArchive(ctx)
+	if a == nil {
 		return err
 	}
-	why, err := s.mayBeTrial(ctx, s.readOrigin(), true)
-	if why == "" {
-		return err
+	return errors.Join(fmt.Errorf("%s is a copy of another cluster's database, and would spoil that one's restores by writing to its archive; "+
+		"run 'holdfast adopt --trial' on this host to open it with no archive, or 'holdfast adopt --replace' if that cluster is gone for good", s.opts.DataDir),
+		os.RemoveAll(a.dir))
+}
+
+// settleHeritage decides whether the cluster that is founded on this database is a trial. One that is no copy stays what it was, unless there is an order.
+func (s *Server) settleHeritage(ctx context.Context, isCopy bool) (err error) {
+	switch order := s.order(); {
+	case order == Replace:
+		err = errors.Join(removeIfExists(s.dataPath(trialFile)), syncDir(s.opts.DataDir))
+	case order == Trial:
+		err = s.beginTrial()
+	case isCopy:
+		if err := s.checkOrder(ctx); err != nil {
+			return err
+		}
+		s.opts.Log.Warn("the database is a copy of another cluster's, so it opens as a trial; " + cluster.TrialLimits)
+		err = s.beginTrial()
 	}
-	s.opts.Log.Warn("disabling the subscriptions, since the database comes from a cluster that "+why+"; enable them if that is gone for good", "subscriptions", names[0])
-	_, err = s.runAlone(ctx, "update pg_catalog.pg_subscription set subenabled = false")
 	return err
 }
 
-// isUpgraded reports whether the database that is being adopted was made by pg_upgrade from one that archived.
-func (s *Server) isUpgraded() bool { return s.skipMark(restoringFile) != nil }
+func (s *Server) beginTrial() error {
+	if err := s.tools.write(s.dataPath(trialFile), nil); err != nil {
+		return err
+	}
+	return errors.Join(s.withdrawOffers(), removeIfExists(s.dataPath(archiversFile), s.dataPath(holeFile)))
+}
 
 // withdrawOffers keeps the recovery's timeline out of an archive that is turned on later.
 func (s *Server) withdrawOffers() (err error) {
@@ -90,88 +133,41 @@ func (s *Server) withdrawOffers() (err error) {
 	return err
 }
 
-// mayBeTrial says why the database's cluster may live on, if it may. With needsProof, it does unless something shows that it is being replaced.
-func (s *Server) mayBeTrial(ctx context.Context, from origin, needsProof bool) (string, error) {
-	answers, err := s.askAlone(ctx, "select rolpassword from pg_authid where rolname = "+literal(engine.AgentRole), systemQuery)
-	if err != nil {
-		return "", err
+// inspectHeritage is for a stopped database that needs no adoption, such as a snapshot of a node's, or a survivor's own.
+func (s *Server) inspectHeritage(ctx context.Context) error {
+	if s.opts.LastRecord().Epoch > 0 || s.isOwn() && s.order() == "" {
+		return nil
 	}
-	// That of an early release cannot be compared.
-	if verifier := answers[0]; strings.HasPrefix(verifier, verifierPrefix) && !verifies(verifier, s.opts.AgentPassword) {
-		return "has another secret", nil
+	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
+		return err
 	}
-	former := from.addresses
-	for _, addr := range former {
-		config, err := s.connConfig(addr)
-		if err != nil {
-			continue
-		}
-		var system string
-		attempt, cancel := context.WithTimeout(ctx, sourcePatience)
-		err = once(attempt, config, systemQuery, &system)
-		if cancel(); err == nil && (system == answers[1] || s.isUpgraded()) {
-			return "still runs at " + addr, nil
+	if !s.isOwn() {
+		if _, err := s.checkFinished(ctx); err != nil {
+			return err
 		}
 	}
-	if !needsProof || from.isGone() {
-		return "", ctx.Err()
+	if err := s.settleHeritage(ctx, !s.isOwn()); err != nil {
+		return err
 	}
-	if !from.stated {
-		return "did not record where it runs", nil
-	}
-	// Silence proves nothing. But a cluster that takes the place of one of those servers is meant to replace them.
-	record, err := s.opts.Record(ctx)
-	if err == nil && len(former) > 0 && !slices.ContainsFunc(record.Members, func(m cluster.Member) bool { return slices.Contains(former, m.SQLAddr) }) {
-		return "may still run at " + strings.Join(former, ", "), nil
-	}
-	if from.host != thisHost() {
-		return "may still run at the same addresses on another network", nil
-	}
-	return "", cmp.Or(err, ctx.Err())
+	return s.noteOwned()
 }
 
-const systemQuery = "select system_identifier::text from pg_control_system()"
-
-var firstSegment = regexp.MustCompile(`^START WAL LOCATION: .* \(file ([0-9A-F]{24})\)`)
-
-// sourcesFiles names some that the source's archive would have. One that was moved or has expired may have no history file.
-func (s *Server) sourcesFiles() (names []string, err error) {
-	label, _ := os.ReadFile(s.dataPath("backup_label.old")) // a copy of a stopped server has none
-	if match := firstSegment.FindSubmatch(label); match != nil {
-		names = append(names, string(match[1]))
+// followHeritage uses up the order once the cluster has opened, and takes the record's word from then on.
+func (s *Server) followHeritage() error {
+	record := s.opts.LastRecord()
+	switch {
+	case record.Epoch == 0:
+		return nil
+	case record.Trial == exists(s.dataPath(trialFile)):
+		return removeIfExists(s.dataPath(orderFile))
+	case record.Trial:
+		return s.tools.write(s.dataPath(trialFile), nil)
 	}
-	timelines, err := s.historyFiles()
-	if err != nil || len(timelines) == 0 {
-		return names, err
-	}
-	history, err := s.readHistory(timelines[len(timelines)-1])
-	for _, fork := range slices.Backward(history) {
-		names = append(names, filepath.Base(s.historyPath(fork.Epoch)))
-	}
-	if len(history) > 1 && history[1].Epoch > 2*noteInterval && s.isUpgraded() { // see leaveFormerTimelines
-		names = append(names, filepath.Base(s.historyPath(history[1].Epoch-1-2*noteInterval)))
-	}
-	return names, err
+	return os.Remove(s.dataPath(trialFile))
 }
 
-// isApart reports whether the archive is seen not to be the source's: the restore_command in agent.settings finds what archive_command
-// has just stored, and none of the source's files. The backup's own command proves nothing, since it may read a copy of that archive.
-func (a *archiveAccess) isApart(ctx context.Context) (bool, error) {
-	names, err := a.sourcesFiles()
-	if err != nil || a.restore == "" || len(names) == 0 {
-		return false, err
-	}
-	for _, name := range names {
-		if found, err := a.run(ctx, a.restore, name); found || err != nil {
-			return false, err
-		}
-	}
-	if a.command == "" { // a library stores no test file, so agent.settings is taken at its word
-		return true, nil
-	}
-	stored, err := a.storeProbe(ctx)
-	if err != nil {
-		return false, err
-	}
-	return a.run(ctx, a.restore, stored)
+// RunsAsTrial reports whether the server was last started with neither archive nor subscriptions.
+func (s *Server) RunsAsTrial() bool {
+	line, _ := os.ReadFile(s.dataPath(lastStartFile))
+	return strings.Contains(string(line), strings.Join(trialArgs, `" "`))
 }

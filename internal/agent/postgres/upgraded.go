@@ -60,7 +60,7 @@ func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
 
 // takeOverUpgraded does nothing to a database that has never been a cluster's, or is one's as it was.
 func (s *Server) takeOverUpgraded(ctx context.Context, control controlData) error {
-	if control.number("Latest checkpoint's TimeLineID") != 1 || exists(s.dataPath(formatFile)) {
+	if exists(s.dataPath(formatFile)) {
 		return nil
 	}
 	// A refusal is tried again every few seconds, and each question can cost the log a segment.
@@ -72,7 +72,7 @@ func (s *Server) takeOverUpgraded(ctx context.Context, control controlData) erro
 		asked.system, asked.note = system, answers[0]
 	}
 	note := s.archive.asked.note
-	if note == "" {
+	if note == "" || control.number("Latest checkpoint's TimeLineID") != 1 {
 		return nil
 	}
 	if err := s.keepFormerSettings(ctx, note); err != nil {
@@ -106,7 +106,7 @@ func (s *Server) skipMark(file string) []byte {
 
 // resumeSkip has an interrupted one run again. It has no target to go past, and no client has written.
 func (s *Server) resumeSkip() error {
-	if mark := s.skipMark(restoringFile); mark != nil && s.archive.trial == nil { // a refusal comes after its end
+	if mark := s.skipMark(restoringFile); mark != nil {
 		return s.tools.write(s.dataPath(recoverySignal), mark)
 	}
 	return nil

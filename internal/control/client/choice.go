@@ -10,8 +10,8 @@ import (
 	"holdfast/internal/wait"
 )
 
-// An agent of another cluster with the same secret may answer at one of the addresses, as on a host where a backup
-// is being tried. Its epoch says nothing about this cluster's, so a client whose credential names no cluster goes with that of most agents.
+// An agent of another cluster with the same secret may answer at one of the addresses, as one that was
+// founded on its survivors. Its epoch says nothing about this cluster's, so a client whose credential names no cluster goes with that of most agents.
 
 // choicePatience is how long the first agents to answer wait for the word of the others.
 const choicePatience = 500 * time.Millisecond
@@ -22,7 +22,10 @@ func (l *link) hear(ctx context.Context, u *control.Update) {
 	undecided := func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		l.cluster, l.epoch, l.members, l.older = u.Cluster, u.Epoch, len(u.Nodes), len(u.Known) < len(u.Nodes)
+		l.cluster, l.trial, l.epoch, l.members, l.older = u.Cluster, u.Trial, u.Epoch, len(u.Nodes), len(u.Known) < len(u.Nodes)
+		if l.strangersDrain = 0; u.Drain != 0 && u.Cluster != c.view.Cluster && c.objection(u) != "" {
+			l.strangersDrain = u.Drain
+		}
 		return u.Cluster != "" && c.expected.Cluster == "" && c.view.Epoch == 0 && (c.awaitsAnswer() || !c.isMajority(u.Cluster, len(c.cfg.Agents)))
 	}
 	for began := time.Now(); undecided() && time.Since(began) < choicePatience && wait.Sleep(ctx, time.Millisecond) == nil; {
@@ -76,9 +79,9 @@ func (c *Client) believes(u *control.Update) bool {
 		return true
 	}
 	for _, l := range c.links {
-		// One that is up in a higher epoch may be a trial, or may have been founded on this one's survivors.
+		// One that is up in a higher epoch may have been founded on this one's survivors.
 		mayReplace := l.epoch > u.Epoch && c.isMajority(l.cluster, l.members)
-		if l.cluster != "" && l.cluster != u.Cluster && (mayReplace || c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster)) {
+		if l.cluster != "" && l.cluster != u.Cluster && !l.trial && (mayReplace || c.agentsOf(l.cluster) >= c.agentsOf(u.Cluster)) {
 			c.ignore(u, "the agents belong to different clusters, so list only those of one, or stop the others")
 			return false
 		}

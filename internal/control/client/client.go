@@ -54,6 +54,7 @@ type Client struct {
 	announcing sync.Mutex
 	events     Events
 	cancels    actedOn
+	storing    sync.WaitGroup // see noteVoters
 
 	mu    sync.Mutex
 	view  control.View
@@ -61,8 +62,8 @@ type Client struct {
 	links map[string]*link // by address
 
 	expected expectation
-	voters   []string // of the view's cluster, as last heard
-	warned   string   // the last reason that was logged for ignoring an agent
+	seen     seenVoters
+	warned   string // the last reason that was logged for ignoring an agent
 	// reach ends when calls to the primary should be given up: at a new epoch,
 	// or when its link breaks.
 	reach    context.Context
@@ -80,7 +81,7 @@ func New(cfg control.ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: secure, links: map[string]*link{}, expected: expected}
+	c := &Client{cfg: cfg, id: rand.Text(), origin: time.Now(), tls: secure, links: map[string]*link{}, expected: expected, seen: readSeenVoters(cfg.SeenDir)}
 	c.http = &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: control.SilenceLimit, Control: retransmit.Control}).DialContext,
 		TLSClientConfig:     secure.Clone(),
@@ -113,6 +114,7 @@ func (c *Client) Run(ctx context.Context, events Events) {
 	c.announcing.Unlock()
 	defer c.Close()
 
+	defer c.storing.Wait()
 	var links sync.WaitGroup
 	defer links.Wait()
 	ticker := time.NewTicker(reportInterval)
@@ -210,14 +212,16 @@ func (c *Client) apply(u *control.Update) {
 	if u.Epoch == 0 || !newer && !fromPrimary || !c.believes(u) {
 		return
 	}
-	c.view.Cluster, c.voters = cmp.Or(u.Cluster, c.view.Cluster), c.voters[:0]
+	c.view.Cluster = cmp.Or(u.Cluster, c.view.Cluster)
+	var voters []string
 	nodes := slices.Clone(u.Nodes)
 	for i, n := range nodes {
 		nodes[i].SQLAddr, nodes[i].AgentAddr = c.route(n.SQLAddr), c.route(n.AgentAddr)
 		if n.Votes != 0 {
-			c.voters = append(c.voters, n.Name)
+			voters = append(voters, n.Name)
 		}
 	}
+	c.noteVoters(u.Cluster, voters)
 	c.hideVotesInUpgrade(nodes)
 	c.view.Epoch, c.view.Primary, c.view.Nodes = u.Epoch, u.Primary, nodes
 	if c.share.drain = 0; fromPrimary {

@@ -47,7 +47,7 @@ func (c *Client) Reconfigure(cfg control.ClientConfig) error {
 // leaveUnexpected forgets a cluster that the credential no longer names.
 func (c *Client) leaveUnexpected() {
 	if named := c.expected.Cluster; named != "" && c.view.Epoch != 0 && c.view.Cluster != "" && c.view.Cluster != named {
-		c.view, c.voters = control.View{Cluster: named, Grant: c.view.Grant}, nil
+		c.view = control.View{Cluster: named, Grant: c.view.Grant}
 		c.share.until, c.share.seq, c.share.drain = 0, 0, 0
 		c.renewReach()
 	}
@@ -61,8 +61,10 @@ func (c *Client) objection(u *control.Update) string {
 	switch {
 	case e.Cluster != "" && u.Cluster != e.Cluster:
 		return "an agent belongs to another cluster than the credential names" + reissue
+	case e.Cluster == "" && u.Trial:
+		return "an agent belongs to a trial, which the credential does not name" + reissue
 	case u.Known == nil: // an observer, or an agent of an earlier release
-	case slices.ContainsFunc(e.Voters, unknown), followed && slices.ContainsFunc(c.voters, unknown):
+	case slices.ContainsFunc(e.Voters, unknown), slices.ContainsFunc(c.seen.names[u.Cluster], unknown):
 		return "an agent's disk is from before the cluster grew; stop it, empty its agent.dir and data_dir, and list all nodes in its file"
 	case e.Cluster == "" && !followed && len(e.listed) > 0 && 2*len(slices.DeleteFunc(slices.Clone(e.listed), unknown)) <= len(e.listed):
 		return "an agent belongs to a cluster that has never had most of the nodes in this proxy's file" + reissue

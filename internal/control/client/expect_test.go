@@ -1,6 +1,7 @@
 package client
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -54,6 +55,33 @@ func TestAClientFollowsOnlyTheClusterThatIsMeant(t *testing.T) {
 		a.lose(three...)
 		a.sayOf([]string{"db1"}, "own", 3, "db1")
 		a.wantAfter(time.Second, 2)
+	})
+	withAgents(t, "a disk from before what an earlier process has seen", func(a agents) {
+		dir := filepath.Join(a.t.TempDir(), "seen")
+		a.seen = readSeenVoters(dir)
+		a.say("7/own", 2, three...)
+		a.wantAfter(time.Second, 2)
+		a.storing.Wait()
+		a.lose(three...)
+		a.view, a.seen = control.View{}, readSeenVoters(dir)
+		a.sayOf([]string{"db1"}, "7/own", 3, "db1")
+		a.wantAfter(time.Second, 0)
+		a.sayOf([]string{"db1"}, "7/founded again", 103, "db1")
+		a.wantAfter(time.Second, 103)
+	})
+	withAgents(t, "a trial has all the names, and the credential none", func(a agents) {
+		nodes := []control.Node{{Name: "db2", AgentAddr: "db2"}}
+		try := func() {
+			go a.links["db2"].hear(a.t.Context(), &control.Update{Node: "db2", Cluster: "trial", Trial: true, Epoch: 103, Primary: "db2", Nodes: nodes, Known: three})
+		}
+		a.configure(three, control.Binding{})
+		try()
+		a.wantAfter(time.Second, 0)
+		a.say("own", 2, "db1")
+		a.wantAfter(time.Second, 2)
+		a.configure(three, control.Binding{Cluster: "trial"})
+		try()
+		a.wantAfter(time.Second, 103)
 	})
 	withAgents(t, "a restored cluster has a lower epoch", func(a agents) {
 		a.say("own", 104, three...)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,7 +33,9 @@ type link struct {
 	// The rest is guarded by Client.mu.
 	node            string // the agent's name, once it has said
 	cluster         string // and its Update.Cluster
+	trial           bool   // and Update.Trial
 	epoch           uint64 // of that cluster
+	strangersDrain  uint64 // its Update.Drain, if the client does not serve it and so has nothing to finish
 	members         int    // likewise
 	older           bool   // the agent was last heard to be of a release without rounds
 	tried           bool   // a connection has failed since the agent was last heard
@@ -138,7 +141,7 @@ func (l *link) nextReport() control.Report {
 	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := c.share.report(c.view, l.toKeeper())
+	r := l.report()
 	l.sent, l.sentAt = r, time.Now()
 	if l.toKeeper() {
 		c.share.peak = r.Wanted
@@ -160,20 +163,25 @@ func (l *link) nextReport() control.Report {
 
 func (l *link) toKeeper() bool { return l.node != "" && l.node == l.client.view.Primary }
 
+func (l *link) report() control.Report {
+	r := l.client.share.report(l.client.view, l.toKeeper())
+	r.Drained = cmp.Or(l.strangersDrain, r.Drained)
+	return r
+}
+
 func (l *link) lacksBackends() bool {
 	return l.node != "" && l.backendsVersion != l.client.share.backendsVersion+1
 }
 
 // due tells whether the agent has any news to hear, or a heartbeat.
 func (l *link) due() bool {
-	c := l.client
-	return l.lacksBackends() || time.Since(l.sentAt) >= control.Heartbeat || c.share.report(c.view, l.toKeeper()) != l.sent
+	return l.lacksBackends() || time.Since(l.sentAt) >= control.Heartbeat || l.report() != l.sent
 }
 
 // urgent tells whether somebody may be waiting for the keeper to hear from us.
 func (l *link) urgent() bool {
 	c := l.client
-	now, sent := c.share.report(c.view, l.toKeeper()), l.sent
+	now, sent := l.report(), l.sent
 	outgrown := now.Wanted > c.view.Share && now.Wanted > sent.Wanted+sent.Wanted/4
 	return outgrown || now.Epoch != sent.Epoch || now.Seq != sent.Seq || now.Bound < sent.Bound || now.Drained != sent.Drained
 }

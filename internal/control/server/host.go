@@ -29,6 +29,7 @@ type State struct {
 	Epoch   uint64
 	Primary string // the primary of that epoch
 	Cluster string // see control.Update
+	Trial   bool   // likewise
 	Nodes   []control.Node
 	Known   []string // see control.Update
 	// Opening is a later epoch, for which this node's server has been promoted. It

@@ -47,6 +47,7 @@ spec:
           labelSelector:
             matchLabels: {{- $labels | nindent 14 }}
         {{- end }}
+      {{- if not .Values.proxies.credentialSecret }}
       initContainers:
         # Only this container sees the cluster's secret.
         - name: credential
@@ -58,10 +59,12 @@ spec:
             - {name: config, mountPath: /etc/holdfast}
             - {name: secret, mountPath: /run/holdfast/secret}
             - {name: credential, mountPath: /run/holdfast/credential}
+      {{- end }}
       containers:
         - name: proxy
           {{- include "holdfast.container" . | nindent 10 }}
           args: [proxy, --config, /etc/holdfast/proxy.toml]
+          env: [{name: STATE_DIRECTORY, value: /tmp}]
           ports:
             - {name: postgres, containerPort: 6432}
             - {name: http, containerPort: 6480}
@@ -83,6 +86,10 @@ spec:
       volumes:
         {{- include "holdfast.volumes" . | nindent 8 }}
         - name: credential
+          {{- with .Values.proxies.credentialSecret }}
+          secret: {secretName: {{ quote . }}, items: [{key: credential, path: proxy}], defaultMode: 0440}
+          {{- else }}
           emptyDir: {medium: Memory}
+          {{- end }}
         - name: tls
           secret: {secretName: {{ .Values.proxies.tlsSecret | default (print .Release.Name "-self-signed") | quote }}, defaultMode: 0440}

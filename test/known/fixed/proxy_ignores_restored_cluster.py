@@ -34,6 +34,7 @@ def steps(db):
         for folder in data, *(db.dir / node for node in db.nodes):
             shutil.rmtree(folder, ignore_errors=True)
         subprocess.run(["cp", "-a", db.shared / "backup", data], check=True)
+        need(db.holdfast("adopt", "--replace").returncode == 0, "the command was refused")
         hosts.power_on(*db.nodes)
         wait_for(db.healthy, "the restored cluster did not open")
         return db.writes_within(12, "INSERT INTO t VALUES (1)")

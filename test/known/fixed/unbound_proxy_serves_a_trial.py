@@ -3,7 +3,8 @@
 Steps: take a base backup, write 20 more rows, and stop the cluster. Found a trial on the backup, with the same secret, names and addresses.
 Start a proxy whose credential was printed before any cluster had opened, and count the rows. With CONTROL=1 it names the real cluster.
 Expected: 20 rows, or an error.
-Today: the proxy serves the trial, which has none.
+Before: the proxy served the trial, which has none.
+Versions: 15 and 18
 """
 
 import os
@@ -11,7 +12,7 @@ import re
 import shutil
 import subprocess
 
-from lib import HOLDFAST, Hosts, case, failed, need, within
+from lib import HOLDFAST, Hosts, case, failed, need, wait_for, within
 
 
 def steps(db):
@@ -30,7 +31,7 @@ def steps(db):
     need(changes, "the proxy's file has no credential")
     file.write_text(text)
     Hosts(db).power_on(*db.nodes)
-    need(within(40, db.healthy), "the copy did not open")
+    wait_for(db.healthy, "the copy did not open")
 
     with (db.root / "proxy.log").open("w") as log:
         proxy = subprocess.Popen([HOLDFAST, "proxy", "--config", db.dir / "conf/proxy1.toml"], stdout=log, stderr=log)

@@ -3,7 +3,8 @@
 Steps: open a cluster of one, and take a snapshot of its disk and its file. Add two standbys, and commit 20 rows.
 Stop all three. The first comes back alone from the snapshot. With CONTROL=1 it has the present file.
 Expected: a count gives 20, or an error.
-Today: with a credential from that time too, it serves, and answers that the table is empty. Nothing on that node tells it from a cluster of one that has restarted.
+Before: with a credential from that time too, the proxy served it, and answered that the table is empty.
+Versions: 15 and 18
 """
 
 import os
@@ -12,7 +13,7 @@ import signal
 import subprocess
 import time
 
-from lib import HOLDFAST, PORT, Error, ask, case, dial, failed, need, pg_bin, within
+from lib import HOLDFAST, PATIENCE, PORT, Error, ask, case, dial, failed, need, pg_bin, wait_for, within
 
 NAMES = ["db1", "db2", "db3"]
 
@@ -45,9 +46,9 @@ def command(db, *args):
     return subprocess.run([HOLDFAST, *args, "--config", db.root / "db1.toml"], capture_output=True, text=True, timeout=40)
 
 
-def once(sql, port=PORT):
+def once(sql, patience=PATIENCE):
     try:
-        with dial(host="127.0.0.1", port=port, user="postgres", password="secret", dbname="app", connect_timeout=3) as session:
+        with dial(host="127.0.0.1", port=PORT, user="postgres", password="secret", dbname="app", connect_timeout=patience) as session:
             return ask(session, sql)
     except Exception as error:
         return Error(None, str(error).rpartition("failed: ")[2])
@@ -66,7 +67,7 @@ def steps(db):
     (db.root / "proxy-credential").write_text(command(db, "credential").stdout)
     first = start(db, "agent", "db1")
     proxy = start(db, "proxy", "db1")
-    need(within(25, lambda: not failed(once("CREATE TABLE t (id int)"))), "the first node did not open")
+    wait_for(lambda: not failed(once("CREATE TABLE t (id int)")), "the first node did not open")
     snapshot(db)
 
     for name in NAMES:
@@ -74,7 +75,7 @@ def steps(db):
     first.send_signal(signal.SIGUSR2)
     others = [start(db, "agent", name) for name in NAMES[1:]]
     for name in NAMES[1:]:
-        need(within(20, lambda: command(db, "member", "add", name).returncode == 0), f"{name} did not join")
+        wait_for(lambda: command(db, "member", "add", name).returncode == 0, f"{name} did not join")
     for i in range(20):
         need(not failed(once(f"INSERT INTO t VALUES ({i})")), "a write failed")
 
@@ -86,7 +87,7 @@ def steps(db):
     start(db, "agent", "db1")
     start(db, "proxy", "db1")
     counts = []
-    within(8, lambda: counts.append(once("SELECT count(*) FROM t")) or not failed(counts[-1]))
+    within(8, lambda: counts.append(once("SELECT count(*) FROM t", 3)) or not failed(counts[-1]))
     assert failed(counts[-1]) or counts[-1] == 20, f"of 20 acknowledged rows, the old node alone shows {counts[-1]}"
 
 

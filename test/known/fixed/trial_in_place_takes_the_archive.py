@@ -3,8 +3,8 @@
 Steps: take a base backup, and stop the cluster. Found a trial on the backup, with the same secret, addresses and archive, and stop it.
 Start the real cluster, commit 20 rows, and let it archive them. Restore the backup. With CONTROL=1 the trial has its own secret.
 Expected: the restore has the 20 rows, or `holdfast check` reports the archive.
-Today: the restore follows the trial, and succeeds without them.
-Cause: no agent can tell such a trial from a restore.
+Before: the restore followed the trial, and succeeded without them.
+Versions: 15 and 18
 """
 
 import json

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+
+	"holdfast/internal/agent"
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
+	"holdfast/internal/config"
+)
+
+func init() {
+	register(command{
+		name:    "adopt",
+		summary: "Found a cluster on a backup, as a trial or in place of its source",
+		usage:   "--trial|--replace [--config FILE]",
+		help: `
+Run it on the node whose agent.data_dir holds the backup, the snapshot or the upgraded
+database, before its agent starts or while that refuses the database. It holds for
+those files only, and until their cluster has opened.
+
+A trial archives nothing, runs no subscriptions, and is served only by proxies whose
+credential names it. A replacement takes over the archive, the subscriptions, and the
+proxies whose credential names no cluster. Stop the source's cluster for good first.
+
+--replace also turns a running trial into a replacement.`,
+		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
+			path := configFlag(flags)
+			trial := flags.Bool("trial", false, "leave what belongs to the source's cluster alone")
+			replace := flags.Bool("replace", false, "take the place of the source's cluster, which is gone for good")
+			return func(ctx context.Context, _ []string) error {
+				if *trial == *replace {
+					return usageError("say --trial or --replace")
+				}
+				f, err := config.Load(*path)
+				if err != nil {
+					return err
+				}
+				if *trial {
+					return adopt(ctx, f, postgres.Trial)
+				}
+				return adopt(ctx, f, postgres.Replace)
+			}
+		},
+	})
+}
+
+func adopt(ctx context.Context, f *config.File, order postgres.Order) error {
+	if _, err := f.Self(); err != nil {
+		return err
+	}
+	a := f.Agent
+	if f.UnderPatroni() || a.Engine != "postgres" {
+		return errors.New("only an agent that runs PostgreSQL itself adopts a database")
+	}
+	if own, err := bindingOf(f); err != nil {
+		return err
+	} else if own.Cluster != "" {
+		return adoptOpened(ctx, f, order)
+	}
+	if err := postgres.GiveOrder(engine.Options{Dir: a.Dir, DataDir: a.DataDir, BinDir: a.PGBin, RunAs: a.RunAs}, order); err != nil {
+		return err
+	}
+	if order == postgres.Trial {
+		fmt.Printf("The cluster that is founded on %s will be a trial.\n", a.DataDir)
+	} else {
+		fmt.Printf("The cluster that is founded on %s will replace the one that it came from.\n", a.DataDir)
+	}
+	return nil
+}
+
+func adoptOpened(ctx context.Context, f *config.File, order postgres.Order) error {
+	const anew = "to found a new cluster, first stop all agents, and delete agent.json and etcd in every agent.dir"
+	client, err := agent.NewClient(f.Control(f.Logger()))
+	if err != nil {
+		return err
+	}
+	switch record, err := client.Record(ctx); {
+	case err != nil:
+		return fmt.Errorf("this node belongs to a cluster that has opened, and %w; %s", err, anew)
+	case !record.Trial:
+		return errors.New("this node belongs to a cluster that has opened, and is no trial; " + anew)
+	case order == postgres.Trial:
+		fmt.Println("The cluster is a trial already.")
+		return nil
+	}
+	if err := client.EndTrial(ctx); err != nil {
+		return err
+	}
+	fmt.Println("The cluster is no longer a trial. Its archive and subscriptions begin once you have restarted each agent, the standbys first. Then take a base backup.")
+	return nil
+}
