@@ -89,7 +89,8 @@ var steps = []step{
 		(*loader).check},
 	{ofRelation, `select indrelid, concat(indexprs, ' ', indpred) from pg_index where indrelid WANTED and (indexprs is not null or indpred is not null)
 		union all select partrelid, partexprs::text from pg_partitioned_table where partrelid WANTED and partexprs is not null order by 1, 2`,
-		(*loader).check},
+		(*loader).index},
+	{ofRelation, statisticsQuery, (*loader).upkeep},
 	{ofRelation, `select indrelid, attname from pg_index join pg_class c on c.oid = indrelid
 		join pg_attribute on attrelid = indrelid and attnum = any(indkey[:indnkeyatts - 1])
 		where indrelid WANTED and indisprimary and indimmediate and (relkind = 'p' or not relhassubclass) order by indrelid, attnum`,

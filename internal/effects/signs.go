@@ -85,6 +85,7 @@ select 1, oid, relname::text from pg_class where `+notableRelation+` and oid = a
  union select unnest(array[inhrelid, inhparent]) from pg_inherits where RECENT
  union select tgrelid from pg_trigger where RECENT
  union select ev_class from pg_rewrite where RECENT
+ union select stxrelid from pg_statistic_ext where RECENT
  union select polrelid from pg_policy where RECENT))
 union all select 2, oid, typname::text from pg_type where RECENT
 union all select 2, contypid, '' from pg_constraint where contypid >= 16384 and RECENT
@@ -116,6 +117,7 @@ var stampSources = []struct {
 	{ofRelation, "tgrelid", "xidsend(xmin)", "pg_trigger where true"},
 	{ofRelation, "ev_class", "xidsend(xmin)", "pg_rewrite where true"},
 	{ofRelation, "polrelid", "xidsend(xmin)", "pg_policy where true"},
+	{ofRelation, "stxrelid", "xidsend(xmin)", "pg_statistic_ext where stxexprs is not null"},
 	{ofType, "t.oid", "int4send(hashname(nspname))", "pg_type t join pg_namespace n on n.oid = typnamespace where typrelid = 0 and typelem = 0"},
 	{ofType, "contypid", "xidsend(xmin)", "pg_constraint where true"},
 }

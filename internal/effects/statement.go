@@ -248,12 +248,10 @@ func (w *walker) code(options map[string]*pg.Node, language string) {
 func (w *walker) maintenance(tree *pg.Node) bool {
 	switch n := tree.Node.(type) {
 	case *pg.Node_VacuumStmt:
-		w.Flags |= writes | runsCode // that of any table's indexes
-		if n.VacuumStmt.IsVacuumcmd {
-			w.Flags |= OwnTransaction
-		}
+		w.vacuum(n.VacuumStmt)
 	case *pg.Node_ClusterStmt, *pg.Node_ReindexStmt:
-		w.Flags |= writes | commits | runsCode
+		w.Flags |= commits
+		w.upkeep(rebuilt(tree))
 		w.use(w.catalog.DDL)
 	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterDatabaseStmt,
 		*pg.Node_CreateTableSpaceStmt, *pg.Node_DropTableSpaceStmt, *pg.Node_DropSubscriptionStmt:
@@ -344,6 +342,10 @@ func (w *walker) definition(tree *pg.Node) {
 		w.visitAll(n.IndexStmt.IndexParams)
 		w.visit(n.IndexStmt.WhereClause)
 		w.indexes(n.IndexStmt, uses)
+	case *pg.Node_CreateStatsStmt:
+		if contains(n.CreateStatsStmt.Exprs, w.mayAddCode) { // for a later ANALYZE
+			w.change(n.CreateStatsStmt.Relations[0].GetRangeVar().GetRelname())
+		}
 	case *pg.Node_DropStmt:
 		if n.DropStmt.Concurrent {
 			w.Flags |= commits

@@ -3,8 +3,8 @@
 Steps: an index's function calls setseed. Each session builds such an index by another command, and the primary dies.
 With CONTROL=1 the command is CREATE INDEX.
 Expected: random() follows the seed, or the session gets an error.
-Today: each goes on without its seed.
-Cause: those commands lead to no index's code (maintenance in internal/effects/statement.go).
+Before: each goes on without its seed.
+Versions: 15 and 18
 """
 
 import os

@@ -2,8 +2,8 @@
 
 Steps: an index's function calls setseed. A session runs ANALYZE on the table, and the primary dies. With CONTROL=1 it calls the function.
 Expected: random() follows the seed, or the session gets an error.
-Today: it goes on without its seed.
-Cause: ANALYZE has fixed effects, and leads to no table's code (maintenance in internal/effects/statement.go).
+Before: it goes on without its seed.
+Versions: 15 and 18
 """
 
 import os
