@@ -111,7 +111,7 @@ type facts struct {
 	Uses      []nodeID    `json:"u,omitempty"`
 	Changes   []string    `json:"x,omitempty"` // see walker.change
 
-	Guessed    []nodeID     `json:"-"` // those of Uses that a name which is all computed may mean, as often as they are there for that
+	Guessed    []nodeID     `json:"-"` // those of Uses that the computed name of a write's target may mean, as often as they are there for that
 	DeclaredIn []declaredIn `json:"-"`
 	AfterRole  []nodeID     `json:"-"` // those of a PL/pgSQL body's Uses that may follow its own change of the role
 }

@@ -206,7 +206,7 @@ func (w *walker) readsServerState(reads []tableRead) bool {
 	return false
 }
 
-// storesStatistics is for a statement that reaches readsStatistics. A name that is all computed reaches every view, so one that only it leads to does not count.
+// storesStatistics is for a statement that reaches readsStatistics. A write's computed target reaches every view, so one that only it leads to does not count.
 func (w *walker) storesStatistics() bool {
 	if !slices.Contains(w.names, hole) {
 		return true

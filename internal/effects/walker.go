@@ -94,6 +94,8 @@ type walker struct {
 
 	dependencyNotes
 	target        target
+	written       *pg.RangeVar // the target of the statement that is being analysed, also within code
+	inTarget      bool         // act has been given that
 	switched      []Switch
 	inDDL         bool
 	leadsToTables bool           // see noteOtherTables
@@ -127,8 +129,8 @@ func (w *walker) run(src *source) bool {
 	}
 	tree := w.parse(src)
 	if tree != nil {
-		if w.top != nil {
-			w.target.name = src.resolve(targetOf(tree).GetRelname())
+		if w.written = targetOf(tree); w.top != nil {
+			w.target.name = src.resolve(w.written.GetRelname())
 			w.countSureSets(tree)
 		}
 		if targets := tree.GetSelectStmt().GetTargetList(); w.inCondition && len(targets) == 1 {
@@ -244,9 +246,12 @@ func (w *walker) act(schema, name string, actions ...action) []*relation {
 			w.advanceUnknown()
 		}
 	}
+	if start, _, computed := strings.Cut(name, hole); computed && !w.inTarget && (strings.HasPrefix("pg_", start) || strings.HasPrefix(start, "pg_")) && slices.Contains(actions, actRead) {
+		w.use(readsStatistics) // it may be any of the server's own views
+	}
 	for _, r := range found {
 		for _, a := range actions {
-			if w.use(r.Actions[a]); strings.Contains(name, hole) && !strings.HasPrefix(name, "pg_") {
+			if w.use(r.Actions[a]); w.inTarget && strings.Contains(name, hole) {
 				w.Guessed = append(w.Guessed, r.Actions[a])
 			}
 		}
@@ -258,6 +263,8 @@ func (w *walker) actOn(r *pg.RangeVar, actions ...action) []*relation {
 	if r == nil {
 		return nil
 	}
+	w.inTarget = r == w.written
+	defer func() { w.inTarget = false }()
 	return w.act(w.src.resolve(r.Schemaname), w.src.resolve(r.Relname), actions...)
 }
 

@@ -3,8 +3,8 @@
 Steps: a function copies a count from the view that its argument names, which is pg_stat_statements.
 The primary dies before anything else commits, and the block commits. With CONTROL=1 there is no failover.
 Expected: the first count is stored, or the COMMIT fails and nothing is.
-Today: the COMMIT succeeds with the new primary's count.
-Cause: a name that is all computed is not taken for a view of statistics (storesStatistics in effects/tables.go).
+Before: the COMMIT succeeds with the new primary's count.
+Versions: 15 and 18
 """
 
 import os
