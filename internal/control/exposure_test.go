@@ -76,3 +76,32 @@ func TestCommitsWaitForAsLongAsAStatementSends(t *testing.T) {
 		r.permit()
 	})
 }
+
+func TestStatementsThatSendAndThoseThatSkipTheStandbysTakeTurns(t *testing.T) {
+	onEachEngine(t, testkit.Patient, func(t *testing.T, r *modeRig) {
+		sender := control.Exposure{Backend: r.backend().id, Serial: 1, Sends: true}
+		writer := control.Exposure{Backend: r.backend().id, Serial: 2, Skips: control.Seen}
+		later := control.Exposure{Backend: r.backend().id, Serial: 3, Sends: true, SendsUnseen: true}
+		waits := func(e control.Exposure, what string) {
+			if !outlasts(t, func(ctx context.Context) error { return r.Expose(ctx, e) }) {
+				t.Fatalf("%s has not waited", what)
+			}
+		}
+		granted := func(e control.Exposure) {
+			testkit.Must(t, r.askingMeanwhile(func() error { return r.Expose(testkit.Context(t), e) }))
+		}
+		granted(sender)
+		waits(writer, "a writer beside a sender")
+		waits(later, "a sender behind that writer")
+		own := control.Exposure{Backend: sender.Backend, Serial: 4, Skips: control.Seen}
+		granted(own)
+		for _, e := range []control.Exposure{own, sender} {
+			testkit.Must(t, r.EndExposure(testkit.Context(t), e))
+		}
+		granted(writer)
+		waits(later, "a sender beside a writer")
+		testkit.Must(t, r.EndExposure(testkit.Context(t), writer))
+		granted(later)
+		granted(control.Exposure{Backend: writer.Backend, Serial: 5, Skips: control.Unseen})
+	})
+}

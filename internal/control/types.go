@@ -220,4 +220,27 @@ type Exposure struct {
 	// Sends says that the transaction instead passes on what it sees by itself, as through dblink.
 	// No reply is held for that. Every commit waits on the server while such a one is open.
 	Sends bool `json:",omitempty"`
+	// SendsUnseen says that it is taken to only because some of its code cannot be read.
+	SendsUnseen bool `json:",omitempty"`
+	// Skips is whether it turns synchronous_commit off for a commit that no marker governs.
+	Skips Certainty `json:",omitempty"`
+}
+
+// Certainty is what an analysis says of an effect.
+type Certainty uint8
+
+// The certainties.
+const (
+	Never  Certainty = iota
+	Unseen           // some of the code cannot be read
+	Seen
+)
+
+// AtOddsWith reports whether one of the two could pass on a commit of the other's that the standbys lack.
+// Code that cannot be read is not at odds with its like, or no two such procedures could run together.
+func (e Exposure) AtOddsWith(other Exposure) bool {
+	passesOn := func(sender, writer Exposure) bool {
+		return sender.Sends && (writer.Skips == Seen || writer.Skips == Unseen && !sender.SendsUnseen)
+	}
+	return passesOn(e, other) || passesOn(other, e)
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdfast/internal/commitmode"
@@ -27,16 +28,36 @@ const (
 	endedFile = "ended"
 	// exposureFile is the name of an open one's file.
 	exposureFile = "%d_%d_%d"
-	// sendsSuffix ends that of one which Sends.
+	// sendsSuffix ends that of one which Sends. The other parts come before it.
 	sendsSuffix = ".sends"
+	unseenPart  = ".unseen"
 )
 
+var skipsParts = [...]string{control.Unseen: ".mayskip", control.Seen: ".skips"}
+
+var errExposureEnded = errors.New("the exposure has ended")
+
 func fileOf(e control.Exposure) string {
-	name := fmt.Sprintf(exposureFile, e.Backend.PID, e.Backend.Started, e.Serial)
+	name := fmt.Sprintf(exposureFile, e.Backend.PID, e.Backend.Started, e.Serial) + skipsParts[min(e.Skips, control.Seen)]
+	if e.SendsUnseen {
+		name += unseenPart
+	}
 	if e.Sends {
-		return name + sendsSuffix
+		name += sendsSuffix
 	}
 	return name
+}
+
+// exposureOf is the reverse.
+func exposureOf(file string) (e control.Exposure, err error) {
+	_, err = fmt.Sscanf(file, exposureFile, &e.Backend.PID, &e.Backend.Started, &e.Serial)
+	e.Sends, e.SendsUnseen = strings.HasSuffix(file, sendsSuffix), strings.Contains(file, unseenPart)
+	for skips, part := range skipsParts {
+		if strings.Contains(file, part) {
+			e.Skips = control.Certainty(skips)
+		}
+	}
+	return e, err
 }
 
 // exposures carries out commitmode.Demand. A statement can outlive a term, and
@@ -48,9 +69,13 @@ type exposures struct {
 
 	// changing is held across a change of the files, which must not delay the frontier. It is taken before mu.
 	changing sync.Mutex
-	open     map[string]control.Backend // by file
-	over     map[string]time.Time       // the same, and since when
-	broken   error                      // why the earlier agent's files could not be read
+	open     map[string]turn      // by file
+	over     map[string]time.Time // the same, and since when
+	broken   error                // why the earlier agent's files could not be read
+	turns    uint64               // the number of the latest
+	ended    chan struct{}        // is closed when one next ends; nil if nobody waits
+
+	skipsEnded, skipsSafe atomic.Uint64 // how many that skip the standbys have ended, and of how many the commits are known to be safe
 
 	mu      sync.Mutex
 	demand  *commitmode.Demand
@@ -61,7 +86,7 @@ type exposures struct {
 
 func openExposures(dir string, origin time.Time) *exposures {
 	x := &exposures{dir: dir, origin: origin, wake: make(chan struct{}, 1), demand: commitmode.NewDemand(rand.Uint64N(1 << 62))}
-	x.open, x.over = map[string]control.Backend{}, map[string]time.Time{}
+	x.open, x.over = map[string]turn{}, map[string]time.Time{}
 	if dir != "" {
 		x.inherit()
 	}
@@ -85,10 +110,10 @@ func (x *exposures) inherit() {
 	}
 	for _, file := range files {
 		x.opened(file.Name())
-		var e control.Exposure
-		if _, err := fmt.Sscanf(file.Name(), exposureFile, &e.Backend.PID, &e.Backend.Started, &e.Serial); err == nil {
-			x.open[file.Name()] = e.Backend
+		if e, err := exposureOf(file.Name()); err == nil {
+			x.open[file.Name()] = turn{Exposure: e, granted: true} // for all that this agent knows
 		} else {
+			x.skipsEnded.Add(1)
 			x.closed(file.Name())
 		}
 	}
@@ -153,6 +178,9 @@ func (t *term) expose(ctx context.Context, e control.Exposure) (struct{}, error)
 		t.log.Warn("cannot record a statement that commits by itself", "error", err)
 		return struct{}{}, err
 	}
+	if err := t.awaitTurn(ctx, e); err != nil {
+		return struct{}{}, err
+	}
 	if e.Sends {
 		return struct{}{}, t.mode.awaitSync(ctx)
 	}
@@ -184,7 +212,7 @@ func (x *exposures) begin(e control.Exposure) error {
 	x.changing.Lock()
 	defer x.changing.Unlock()
 	if _, over := x.over[fileOf(e)]; over {
-		return errors.New("the exposure has ended")
+		return errExposureEnded
 	}
 	if _, known := x.open[fileOf(e)]; known || x.broken != nil {
 		return x.broken
@@ -194,7 +222,8 @@ func (x *exposures) begin(e control.Exposure) error {
 			return err
 		}
 	}
-	x.open[fileOf(e)] = e.Backend
+	x.turns++
+	x.open[fileOf(e)] = turn{Exposure: e, number: x.turns}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.opened(fileOf(e))
@@ -217,6 +246,7 @@ func (x *exposures) end(file string) error {
 			return err
 		}
 	}
+	x.passTurn(x.open[file])
 	delete(x.open, file)
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -266,8 +296,8 @@ func (t *term) endDeserted() error {
 
 	ctx, cancel := context.WithTimeout(t.ctx, control.QueryTimeout)
 	defer cancel()
-	for file, b := range open {
-		gone, err := t.db.Gone(ctx, b)
+	for file, e := range open {
+		gone, err := t.db.Gone(ctx, e.Backend)
 		if gone {
 			err = x.end(file)
 		}
