@@ -44,7 +44,7 @@ func (b *Backend) mayBeFollowed() bool {
 		return false
 	}
 	s := b.users[0]
-	if s.w == nil || s.w.asked > 0 || !b.needsNothingMore(s, 0) {
+	if s.w == nil || s.w.asked > 0 || !b.needsNothingMore(s, 0) || mayTimeOut(s) {
 		return false
 	}
 	for i := range b.queue.len() {
@@ -53,6 +53,14 @@ func (b *Backend) mayBeFollowed() bool {
 		}
 	}
 	return true
+}
+
+// mayTimeOut reports whether a timeout may well fail what comes ahead of the session's COMMIT. The server would
+// skip that, and the follower would find the block open. It then costs the backend, and the follower a second run.
+func mayTimeOut(s *Session) bool {
+	const name = "statement_timeout"
+	limit := s.timeout(name)
+	return limit > 0 && limit < s.r.longWait() || s.w.delta.Has(session.Changed, name)
 }
 
 // needsNothingMore reports whether the queue from one place on is all that the

@@ -50,3 +50,16 @@ func TestAFatalGoesToTheSessionBehindAFinishedCommit(t *testing.T) {
 	w.want("the first is ended", leader.s.closed || leader.s.doom != nil, false)
 	w.want("the second is ended", follower.s.closed, true)
 }
+
+func TestNoWriteFollowsACommitThatMayTimeOut(t *testing.T) {
+	for timeout, followed := range map[string]bool{"0": true, "1min": true, "5": false} {
+		w := newSimulation(t, 1, 1)
+		leader, follower := w.newClient(), w.newClient()
+		w.want("the block", leader.query(insertRow)+leader.query("begin")+leader.query(insertRow), "")
+		leader.s.settings.Set("statement_timeout", timeout)
+		leader.s.Receive(simpleQuery("commit"))
+		follower.s.Receive(simpleQuery(insertRow))
+		w.relay.Turn()
+		w.want("under a timeout of "+timeout+" it is followed", w.relay.counters.Followed > 0, followed)
+	}
+}

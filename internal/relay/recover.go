@@ -319,7 +319,7 @@ func (s *Session) overAnyway() bool {
 		return false
 	case w.drew && w.out.Len() > 0 && s.unsealed(w.rowsSince):
 		return false // its replies may show a value that the new primary will issue again
-	case w.closedBy != nil && w.commit.Failed():
+	case (w.closedBy != nil || w.backendBlock == toRollBack && !w.overran) && w.commit.Failed():
 		s.loseSequences()
 		w.out.Outlived() // it was held for those values, if at all
 		s.conclude()
