@@ -13,6 +13,9 @@ type Claim struct {
 	Since Position // a safe position, noted before the backend was last seen alive
 	UpTo  LSN      `json:",omitempty"` // the end of its server's WAL at such a time, which may not have survived
 
+	// NoCalls says that the proxy has heard of no Exposure since then. Any statement that commits by itself has thus begun later, with a CallEvent.
+	NoCalls bool `json:",omitempty"`
+
 	// Locks are its session advisory locks. Has nobody else had one of them before its primary ended?
 	Locks []probe.AdvisoryLock `json:",omitempty"`
 	// Retaken says that the backend is one of the new primary's, and is asking for them. The agent is to pass them on.
@@ -65,6 +68,7 @@ type Event struct {
 
 	XID           uint32 // of a commit
 	Assurance     Assurance
+	Upkeep        bool   // it has no marker, and has changed only the planner's statistics, as autovacuum does
 	Notifications []byte // all that it sent, as NotificationResponses; nil if that is not known
 	SealedIn      string // the database that their copy names, or empty
 	Seal          []byte // as from AuthorKey.Seal, unless the copy is forged
@@ -82,12 +86,14 @@ const (
 	LocksEvent
 	ForkEvent // the server that wrote the WAL up to here has ended
 	GapEvent  // this server lacks the WAL up to here
+	CallEvent // a proxy's client has begun a statement that may commit with no marker
 )
 
 // Judge goes by the events since a position, once the backend's epoch has ended. It says why the claim falls, if it does.
 // A listener's may stand only with some notifications.
 func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, missed []byte) {
-	forked := false
+	// Only the servers' own processes commit with no marker, unless a proxy's client has made a call.
+	forked, noCalls := false, c.NoCalls && from <= c.Since.LSN
 	if from > c.Since.LSN {
 		refusal = "too much has been logged since its backend was last heard from"
 	}
@@ -97,6 +103,9 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 		}
 		switch {
 		case e.End <= c.Since.LSN:
+		case e.Kind == CallEvent:
+			noCalls = false
+		case e.Upkeep && noCalls:
 		case e.Kind == GapEvent:
 			refusal = "the new primary lacks some of the WAL since its backend was last heard from"
 		case e.Kind == ForkEvent && !c.Listens:
@@ -127,7 +136,7 @@ func (c *Claim) lacksCopies(e Event, forked bool) string {
 	case forked:
 		return "the new primary may have notified before the proxy listened again"
 	case e.Notifications == nil:
-		return "a commit may have notified without a copy: a direct connection's, autovacuum's, or one that ran such code"
+		return "a commit may have notified without a copy: a direct connection's, or one that ran such code"
 	case e.Database == "": // any role can write a copy, so only rows or a seal tell in which database
 		return "a commit has notified and changed no row, and its copy does not prove its database"
 	case !c.TakesCopies || c.Heard == 0 && c.UpTo == 0:

@@ -113,6 +113,7 @@ func (l *lifeSigns) noteLateWords(p []byte) {
 // claim completes one for what the backend had.
 func (b *Backend) claim(c control.Claim) *control.Claim {
 	c.Since, c.UpTo = control.Position{Epoch: b.id.Epoch, LSN: b.life.since}, b.life.upTo
+	c.NoCalls = b.r.frontier.ExposedAt < b.life.since
 	return &c
 }
 

@@ -29,6 +29,8 @@ type Ticket uint64
 // Frontier follows the answers of one epoch's primary.
 type Frontier struct {
 	Latest control.Frontier
+	// ExposedAt is the safe position of the latest answer that told of an exposure.
+	ExposedAt control.LSN
 
 	leaseEnd time.Duration
 	outage   outage
@@ -151,7 +153,9 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%history]
 	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
-	f.Latest = *a
+	if f.Latest = *a; a.Demand != 0 {
+		f.ExposedAt = a.Safe
+	}
 	f.Latest.Replicas = replicas
 	return true
 }

@@ -12,33 +12,24 @@ import (
 	"holdfast/internal/testkit"
 )
 
-// These faults leave the hosts up, and all of this traffic's notifications have copies. With autovacuum off, little is left of
-// the reasons in docs/session-state.md but lateness, which the logs show. A holder has ended without that
-// at 1 of 72 failovers on overloaded cores, so one of the four is excused.
+// These faults leave the hosts up, and all of this traffic's notifications have copies. So none of the reasons
+// in docs/session-state.md is left but lateness, which the logs would show.
 func TestTheDrillsHoldersAndListenersGoOn(t *testing.T) {
 	t.Parallel()
-	dir := testkit.Dir(t)
-	cluster, config := filepath.Join(dir, "cluster"), filepath.Join(dir, "holdfast.toml")
-	testkit.Must(t, os.WriteFile(config, []byte("[agent.settings]\nautovacuum = \"off\"\n"), 0o600))
-	r := runDrill(t, 18, "--config", config, "--dir", cluster, "--hazards", "leaders,listeners", "--faults", "crash-primary,crash-postmaster,crash-backend,switchover",
+	cluster := filepath.Join(testkit.Dir(t), "cluster")
+	r := runDrill(t, 18, "--dir", cluster, "--hazards", "leaders,listeners", "--faults", "crash-primary,crash-postmaster,crash-backend,switchover",
 		"--duration", "1s", "--calm", "1s", "--mix", "busy", "--sessions", "30", "--rate", "200")
 	if r.Hazards["leaders"].Acknowledged == 0 || r.Hazards["listeners"].Acknowledged == 0 {
 		t.Fatal("nobody held a lock, or nobody listened")
 	}
-	unexplained := 0
 	for i, f := range r.Faults {
 		until := time.Now()
 		if i+1 < len(r.Faults) {
 			until = time.UnixMilli(r.Faults[i+1].Start)
 		}
-		sign := signOfLateness(t, cluster, f, until)
-		t.Logf("%s ended %d holders and %d listeners; sign of lateness: %q", f.Name, f.DroppedHolders(), f.DroppedListeners, sign)
-		if f.DroppedWithState > 0 && sign == "" {
-			unexplained++
+		if f.DroppedWithState > 0 {
+			t.Errorf("%s ended %d holders and %d listeners; sign of lateness: %q", f.Name, f.DroppedHolders(), f.DroppedListeners, signOfLateness(t, cluster, f, until))
 		}
-	}
-	if unexplained > 1 {
-		t.Errorf("%d failovers ended holders or listeners though nothing was late", unexplained)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 // eventsQuery gives Holdfast's messages, the commits and the forks. A commit comes with the OID of the database whose rows it has changed.
 // It is left out if it has changed only pg_replication_origin, as a reservation does.
+// It is upkeep if it has changed only pg_statistic, pg_statistic_ext_data, their TOAST tables, and rows in place.
 // The records of a subtransaction that has committed come with its parent's xid.
 const eventsQuery = `with logged as materialized (
   select resource_manager, record_type, xid, end_lsn, case when resource_manager = 'LogicalMessage' then description end as description,
@@ -32,8 +33,9 @@ parents as (
 records as not materialized (
   select resource_manager, record_type, coalesce(parent, xid) as xid, end_lsn, description, block from logged left join parents using (xid)),
 writers as (
-  select xid, max(split_part(block, '/', 2)) as database, bool_and(block like '%/0/6000 %') as reserves from records where block is not null group by xid)
-select record_type, xid::text::int8, (end_lsn - '0/0')::int8, coalesce(description, database, '')
+  select xid, max(split_part(block, '/', 2)) as database, bool_and(block like '%/0/6000 %') as reserves,
+    bool_and(record_type = 'INPLACE' or block ~ '/(2619|2840|3429|3430) ') as upkeep from records where block is not null group by xid)
+select record_type, xid::text::int8, (end_lsn - '0/0')::int8, coalesce(description, database, ''), upkeep is true
 from records left join writers using (xid)
 where starts_with(description, $3) or starts_with(description, 'non-' || $3)
   or resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') and reserves is not true
@@ -76,7 +78,7 @@ func (s *Services) readEvents(ctx context.Context, from, to control.LSN) ([]cont
 	var kind, detail string
 	var e control.Event
 	rows, _ := tx.Query(ctx, eventsQuery, pgx.QueryExecModeExec, from.String(), to.String(), markerDescription) // the rows carry the error
-	_, err = pgx.ForEachRow(rows, []any{&kind, &e.XID, (*uint64)(&e.End), &detail}, func() error { return r.read(kind, e, detail) })
+	_, err = pgx.ForEachRow(rows, []any{&kind, &e.XID, (*uint64)(&e.End), &detail, &e.Upkeep}, func() error { return r.read(kind, e, detail) })
 	if err == nil && e.End < to {
 		err = errors.New("the scan of the log stopped before its barrier")
 	}
@@ -111,9 +113,11 @@ func isPlainName(name string) bool {
 }
 
 func (r *eventReader) read(kind string, e control.Event, detail string) error {
-	switch {
+	switch e.Upkeep = e.Upkeep && kind == "COMMIT"; {
 	case strings.HasPrefix(kind, "COMMIT"):
 		copies := r.copies[e.XID]
+		_, marked := r.assurances[e.XID]
+		e.Upkeep = e.Upkeep && !marked
 		e.Database, e.Assurance = r.databaseName(detail), r.assurances[e.XID]
 		e.Notifications, e.SealedIn, e.Seal = copies.messages, copies.database, copies.seal
 		if delete(r.assurances, e.XID); e.Assurance == control.FullAssurance {
@@ -136,6 +140,8 @@ func (r *eventReader) read(kind string, e control.Event, detail string) error {
 		token, _, err := parseMarker(detail)
 		r.assurances[e.XID] = control.AssuranceOf(token)
 		return err
+	case isCall(detail):
+		e.Kind = control.CallEvent
 	case !r.readLocks(&e, detail):
 		return nil
 	}
@@ -148,6 +154,11 @@ func cutPayload(description, start string) (string, bool) {
 	_, digits, _ := strings.Cut(description, " bytes):")
 	payload, _ := hex.DecodeString(strings.ReplaceAll(digits, " ", ""))
 	return strings.CutPrefix(string(payload), start)
+}
+
+func isCall(description string) bool {
+	_, is := cutPayload(description, probe.CallsRecord)
+	return is
 }
 
 // readCopies reports whether a message is a probe.NotificationsRecord. It keeps none that is malformed, since listeners get those bytes.
