@@ -59,7 +59,7 @@ The test stores a file, and offers other content under its name. A refusal shows
 success shows that the command did not read. A pipeline that hides its errors passes that too, so a new name without a file must fail. An `archive_library` cannot be tested, and needs the `restore_command`.
 
 A `restore_command` must first fetch the test's file, since a broken one looks like an empty archive. The mark then starts behind the last history that it finds, and the heartbeats carry that to every later primary.
-A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database has no lost nodes, and is tested only if it [may be a trial](bugs/trial-takes-over-the-archive.md).
+A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database has no lost nodes, and archives only if [it is no trial](founding-inherits-nothing.md).
 
 ## Under Patroni
 

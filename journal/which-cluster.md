@@ -33,7 +33,17 @@ It now ends them, with 08007 for one that may have committed. A second relay in 
 Nothing for a statement. An update has the list of names, and a node one more field. A credential that names a cluster must be issued again after a restore, a major upgrade or a new founding, and an earlier release cannot read it.
 A proxy without one, whose file lists three nodes, no longer serves a cluster that has so far had only one.
 
+## A proxy that remembers
+
+That left a node which returned with its disk and file from when it was alone, beside a credential that nobody had issued again. And it left a trial with the cluster's names, which [now has a mark](founding-inherits-nothing.md).
+
+| Option | Verdict |
+|---|---|
+| A cluster of one counts as grown only once every proxy has a new credential | It would go on with one copy of each commit until somebody had visited every proxy, and on Kubernetes for ever. `old_disk_from_one_node` grows a cluster under its first credential. A proxy that was off meanwhile is missed all the same. Argued only |
+| **The proxy notes each cluster's voters on its disk** | Chosen. It takes no step. The first table turned down storing the *cluster*, which would bar a restore; voters bar only that same cluster's past. The unit gives the proxy a folder |
+
+The notes are empty files that are only ever added, so proxies that share a host need no lock. They are written beside the link, which a slow disk must not hold up.
+
 ## What is left
 
-A node, its file and the proxy's credential that have all gone back to the time of one node, with every other member off, are the past in every respect.
-So is a trial with the cluster's secret and its nodes' names, for a proxy whose credential names no cluster and that reaches none of its own agents.
+A node, its file, the proxy's credential and file, and the proxy's notes that have all gone back to the time of one node, with every other member off, are the past in every respect. So it is for a proxy that can write nowhere, which says so in its log.

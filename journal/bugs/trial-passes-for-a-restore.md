@@ -20,4 +20,6 @@ and an `archive_command` that skips a file which exists refuses nothing.
 **Limit.** [A later fix](trial-without-addresses.md) covers a trial with the source's addresses on another network, and a backup with no list.
 From reading, the source's archive passes for another if it has no history file and lacks the backup's first segment.
 
-**Tests.** The cases, `TestATrialOfABackupKeepsOutOfItsSourcesArchive` and `TestATrialOfAnUpgradeKeepsOutOfItsSourcesArchive`.
+[A command has since replaced these guesses](../founding-inherits-nothing.md).
+
+**Tests.** The cases, `TestACopyInheritsNothingWithoutAnOrder` and `TestAnUpgradedDatabaseInheritsNothingWithoutAnOrder`.

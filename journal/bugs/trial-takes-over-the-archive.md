@@ -21,4 +21,6 @@ Comparing the text of the two commands would prove nothing: pgBackRest's is the 
 
 **Limit.** [Some trials look like a real restore](trial-passes-for-a-restore.md).
 
-**Test.** `TestATrialOfABackupKeepsOutOfItsSourcesArchive`.
+[A command has since replaced these guesses](../founding-inherits-nothing.md).
+
+**Test.** `TestACopyInheritsNothingWithoutAnOrder`.

@@ -15,4 +15,6 @@ Found by the tester of the operator's tools, a model.
 
 A trial with its source's secret has [an entry of its own](trial-without-addresses.md).
 
-**Test.** `TestATrialOfABackupLeavesItsSourcesSubscriptionsAlone`.
+[A command has since replaced these guesses](../founding-inherits-nothing.md).
+
+**Test.** `trial_inherits_nothing_until_told`.

@@ -1,6 +1,6 @@
 # A proxy whose credential names no cluster serves a trial
 
-Status: open
+Status: fixed
 Cases: `unbound_proxy_serves_a_trial`
 
 Found by the developers.
@@ -13,3 +13,7 @@ Found by the developers.
 Refusing a second cluster for the life of the process would miss each proxy that starts. [The credential](../which-cluster.md) is the way to say which is meant.
 
 **Reviewed** by a reviewer of the tests, a model. Agreed: a proxy that starts has no input that differs between the trial and a real restore.
+
+**Fix.** It has one now. [The record says that the cluster is a trial](../founding-inherits-nothing.md), and only `holdfast adopt --replace` says otherwise. Clusters that run today have no such mark.
+
+**Tests.** The case, `trial_inherits_nothing_until_told`, and `TestAClientFollowsOnlyTheClusterThatIsMeant`.

@@ -31,6 +31,9 @@ var errMayOverwrite = errors.New("founding the cluster again could overwrite the
 
 // prepareFounding comes before a promotion from one timeline to an epoch.
 func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error {
+	if err := s.checkRunningCatalogs(ctx); err != nil {
+		return err
+	}
 	if !cluster.Founds(from, epoch) || s.opts.Record == nil {
 		return nil
 	}

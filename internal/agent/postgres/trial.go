@@ -134,19 +134,28 @@ func (s *Server) withdrawOffers() (err error) {
 }
 
 // inspectHeritage is for a stopped database that needs no adoption, such as a snapshot of a node's, or a survivor's own.
-func (s *Server) inspectHeritage(ctx context.Context) error {
-	if s.opts.LastRecord().Epoch > 0 || s.isOwn() && s.order() == "" {
+func (s *Server) inspectHeritage(ctx context.Context) (err error) {
+	brought, record := !s.isOwn(), s.opts.LastRecord()
+	if !brought && s.order() == "" {
 		return nil
 	}
-	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
-		return err
-	}
-	if !s.isOwn() {
-		if _, err := s.checkFinished(ctx); err != nil {
+	if record.Epoch == 0 {
+		if record, err = s.opts.Record(ctx); err != nil {
 			return err
 		}
 	}
-	if err := s.settleHeritage(ctx, !s.isOwn()); err != nil {
+	if brought && mayFound(record) { // or else the primary's files mend it
+		_, err = s.checkFinished(ctx)
+	}
+	if err != nil || record.Epoch > 0 {
+		return err
+	}
+	if brought {
+		if err := s.tools.write(s.uncheckedPath(), nil); err != nil {
+			return err
+		}
+	}
+	if err := s.settleHeritage(ctx, brought); err != nil {
 		return err
 	}
 	return s.noteOwned()
@@ -159,7 +168,7 @@ func (s *Server) followHeritage() error {
 	case record.Epoch == 0:
 		return nil
 	case record.Trial == exists(s.dataPath(trialFile)):
-		return removeIfExists(s.dataPath(orderFile))
+		return removeIfExists(s.dataPath(orderFile), s.uncheckedPath())
 	case record.Trial:
 		return s.tools.write(s.dataPath(trialFile), nil)
 	}

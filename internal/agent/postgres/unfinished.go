@@ -43,6 +43,9 @@ func (s *Server) checkManifest() error {
 	if start == nil || exists(s.dataPath(restoringFile)) {
 		return nil
 	}
+	if strings.Contains(string(label), "\nBACKUP METHOD: pg_rewind\n") { // it has its source's pages, and as a primary would replay the wrong timeline
+		return s.errUnfinished("pg_rewind has left it to catch up as a standby; let it do that, promote it and stop it")
+	}
 	if exists(s.dataPath("backup_manifest.tmp")) {
 		return s.errUnfinished("pg_basebackup or pg_combinebackup has not ended; run it again")
 	}
@@ -128,8 +131,10 @@ func (s *Server) checkUntouched(control controlData) error {
 }
 
 const (
+	lacksFile = "the database %q lacks its file %s; restore or copy it again"
+
 	databasesQuery = `select string_agg(encode(textsend(datname), 'hex'), ' ') from pg_database where datconnlimit <> -2`
-	filelessQuery  = `select min(path) from pg_class, pg_relation_filepath(oid) path where relpersistence = 'p' and path is not null and (pg_stat_file(path, true)).size is null`
+	filelessQuery  = `select coalesce(min(path), '') from pg_class, pg_relation_filepath(oid) path where relpersistence = 'p' and path is not null and (pg_stat_file(path, true)).size is null`
 )
 
 // unarchivedArgs spare the log the segment that a server which archives begins as it stops, and keep all the others for the archive.
@@ -148,8 +153,36 @@ func (s *Server) checkCatalogs(ctx context.Context) error {
 			return fmt.Errorf("open the database %q in %s: %w", name, s.opts.DataDir, err)
 		}
 		if missing[0] != "" {
-			return s.errUnfinished("the database %q lacks its file %s; restore or copy it again", name, missing[0])
+			return s.errUnfinished(lacksFile, name, missing[0])
 		}
 	}
 	return nil
+}
+
+// uncheckedPath exists from when a database that has not stopped cleanly is brought here, until checkRunningCatalogs has passed it.
+func (s *Server) uncheckedPath() string { return s.serverPath("unchecked") }
+
+// checkRunningCatalogs is checkCatalogs for a standby that is about to be promoted. A single user's server would add to its log.
+func (s *Server) checkRunningCatalogs(ctx context.Context) error {
+	if !exists(s.uncheckedPath()) {
+		return nil
+	}
+	var names, missing string
+	if !s.isClosed() {
+		if err := s.ops.row(ctx, databasesQuery+" and datallowconn", &names); err != nil {
+			return err
+		}
+	}
+	for encoded := range strings.FieldsSeq(names) {
+		name, _ := hex.DecodeString(encoded) // the server has encoded it
+		config := s.admin.Copy()
+		config.Database = string(name)
+		if err := once(ctx, config, filelessQuery, &missing); err != nil {
+			return fmt.Errorf("open the database %q in %s: %w", name, s.opts.DataDir, err)
+		}
+		if missing != "" {
+			return s.errUnfinished(lacksFile, name, missing)
+		}
+	}
+	return os.Remove(s.uncheckedPath())
 }

@@ -1,15 +1,18 @@
 package postgres_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/cluster"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
 )
@@ -75,6 +78,10 @@ func TestACopyThatHasNotEndedIsRefused(t *testing.T) {
 		testkit.Must(t, os.Rename(manifest, manifest+".tmp"))
 		b.wantRefusal("pg_combinebackup has not ended")
 		testkit.Must(t, os.Rename(manifest+".tmp", manifest))
+		label, err := os.ReadFile(b.DataPath("backup_label"))
+		testkit.Must(t, errors.Join(err, b.Write(b.DataPath("backup_label"), bytes.Replace(label, []byte("streamed"), []byte("pg_rewind"), 1))))
+		b.wantRefusal("to catch up as a standby")
+		testkit.Must(t, b.Write(b.DataPath("backup_label"), label))
 		whole, err := os.ReadFile(b.DataPath(table))
 		testkit.Must(t, errors.Join(err, os.Truncate(b.DataPath(table), 8192)))
 		b.wantRefusal("shorter than its backup_manifest says")
@@ -82,7 +89,19 @@ func TestACopyThatHasNotEndedIsRefused(t *testing.T) {
 		without(odd, "lacks its file "+odd) // which takes the recovery
 		b.wantFound(true)
 
-		// It is now a server that has stopped cleanly. pg_rewind writes to such a one, and to its control file last.
+		// A snapshot is recovered as a standby.
+		testkit.Must(t, a.Quit(a.ctx))
+		c := newNode(t, version, "c", founding)
+		c.takeCopyOf(a)
+		testkit.Must(t, os.Remove(c.DataPath(odd)))
+		c.wantFound(true)
+		testkit.Must(t, c.Start(c.ctx))
+		c.settle()
+		if _, err := c.Promote(c.ctx, 103, cluster.Quorum{}); err == nil || !strings.Contains(err.Error(), "lacks its file "+odd) {
+			t.Errorf("a snapshot that lacks a file is promoted: %v", err)
+		}
+
+		// The backup is now a server that has stopped cleanly. pg_rewind writes to such a one, and to its control file last.
 		testkit.Must(t, os.Remove(b.DataPath(postgres.FormatFile)))
 		without(odd, "lacks its file "+odd)
 		past, future := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
