@@ -16,6 +16,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"holdfast/internal/cluster"
 	"holdfast/internal/commitmode"
 	"holdfast/internal/config"
 	"holdfast/internal/control"
@@ -123,6 +124,10 @@ func printStatus(out io.Writer, s control.Status) error {
 		fmt.Fprintf(w, "No primary is serving. The last was %s, in epoch %d.\n", s.Primary, s.Epoch)
 	default:
 		fmt.Fprintln(w, "No primary is serving, and this agent knows of none before.")
+	}
+
+	if s.Trial {
+		fmt.Fprintf(w, "The cluster is a trial: %s.\n", cluster.TrialLimits)
 	}
 
 	fmt.Fprintln(w, withZone("\nNODE", "ZONE")+"\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")

@@ -126,7 +126,7 @@ func (a *Agent) Lease(epoch uint64) time.Duration {
 // Status implements server.Host. Only the primary knows how the others are.
 func (a *Agent) Status(context.Context) (control.Status, error) {
 	s := a.published.snapshot()
-	status := control.Status{Epoch: s.Record.Epoch, Primary: s.Record.Primary, Successor: s.Successor, Quorum: cluster.StandbysNeeded(len(s.Record.Voters))}
+	status := control.Status{Epoch: s.Record.Epoch, Primary: s.Record.Primary, Successor: s.Successor, Trial: s.Record.Trial, Quorum: cluster.StandbysNeeded(len(s.Record.Voters))}
 	for _, m := range s.Record.Members {
 		report, heard := s.Reports[m.Name]
 		switch {

@@ -64,6 +64,7 @@ type Status struct {
 	Primary   string        `json:"primary"`
 	Successor string        `json:"successor,omitempty"` // the standby that elections prefer
 	Serving   bool          `json:"serving"`             // the primary itself answered, with a live lease
+	Trial     bool          `json:"trial,omitempty"`     // see Update.Trial
 	Quorum    int           `json:"quorum"`              // standbys that a commit waits for
 	Budget    int           `json:"budget"`              // backend connections for the whole fleet
 	Commits   CommitStatus  `json:"commits"`

@@ -54,7 +54,8 @@ def steps(db):
         db.server().execute("SELECT pg_switch_wal()")
         assert within(30, lambda: logs("proxy", "belongs to a trial")), "the proxy does not say why it serves nobody"
         assert failed(db.once("SELECT 1", connect_timeout=2)), "the proxy serves the trial"
-        assert "is a trial" in db.holdfast("check").stdout, "holdfast check does not speak of the trial"
+        for command in "check", "status":
+            assert "is a trial" in db.holdfast(command).stdout, f"holdfast {command} does not speak of the trial"
         assert archived() == files, f"the trial has archived {len(archived() - files)} files"
         assert value(publisher, SLOT) == confirmed, "the trial has read the subscription's slot"
 
