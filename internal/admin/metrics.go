@@ -91,6 +91,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("commits_followed_total", "Transactions sent behind another session's commit on one server connection.", func(s *snapshot) uint64 { return s.Counters.Followed }),
 	single("commits_async_total", "Commits that freed their server connection without waiting for the standbys.", func(s *snapshot) uint64 { return s.Counters.AsyncCommits }),
 	single("writes_stacked_total", "Writes sent behind another session's on one server connection.", func(s *snapshot) uint64 { return s.Counters.StackedWrites }),
+	single("lock_waiters_displaced_total", "Statements cancelled and queued again because they waited for a lock while others had no backend.", func(s *snapshot) uint64 { return s.Counters.Displaced }),
 	single("writes_moved_total", "Writes run again alone because they were slow with others behind them, or the server refused one of their settings.", func(s *snapshot) uint64 { return s.Counters.OverranWrites }),
 	single("replies_held_total", "Replies of the primary that waited in the proxy for the standbys.", func(s *snapshot) uint64 { return s.Counters.Held }),
 	single("reads_moved_total", "Stacked reads moved because the one ahead was slow.", func(s *snapshot) uint64 { return s.Counters.Evicted }),

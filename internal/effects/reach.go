@@ -22,5 +22,5 @@ func (a *Analyzer) TablesOf(q *Query) Changes {
 	if !q.StaysWithinTables() || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lo_") || name == "lowrite" }) {
 		return Changes{All: true}
 	}
-	return Changes{Names: slices.DeleteFunc(names, func(name string) bool { return name == unnamed || len(a.catalog.named(name).relations) == 0 })}
+	return Changes{Names: slices.DeleteFunc(names, func(name string) bool { return !a.IsRelation(name) })}
 }

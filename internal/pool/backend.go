@@ -39,6 +39,7 @@ type Backend struct {
 	openedAt, keptUntil time.Duration
 	servedAt            time.Duration // when a request last ended on it
 	exempt              bool          // see SetExempt
+	leaving             bool          // its waiter is making way for another line
 	shunned             int           // requests that have left it unused since
 	unsuitedTo          uint64        // the number of the latest picky request that it has been found not to suit
 }
@@ -105,7 +106,9 @@ func (s *Scheduler) Count(state State) int { return s.census[state] }
 func (s *Scheduler) Add(b *Backend, n *Node, now time.Duration) {
 	b.Node, b.Since, b.openedAt, s.backends = n, now, now, append(s.backends, b)
 	s.join(b)
-	b.Line.dialedAt = now
+	if b.Line.dialedAt = now; s.spare.dialed == n {
+		s.spare = spare{backend: b}
+	}
 }
 
 // Enter moves a backend to another state. Only an Idle one is granted.
@@ -116,7 +119,7 @@ func (s *Scheduler) Enter(b *Backend, state State, now time.Duration) {
 	case b.State == Dialing && state == Unconfirmed:
 		b.loggedIn(now - b.Since)
 	case b.State == Idle:
-		l.idle = without(l.idle, b)
+		l.idle, b.leaving = without(l.idle, b), false
 	case b.State == Busy:
 		b.Hold(nil, now)
 		b.Node.limit.running = without(b.Node.limit.running, b)
@@ -124,7 +127,9 @@ func (s *Scheduler) Enter(b *Backend, state State, now time.Duration) {
 	}
 	s.count(b, -1)
 	if b.State, b.Since = state, now; state == Gone {
-		s.backends = without(s.backends, b)
+		if s.backends = without(s.backends, b); s.spare.backend == b {
+			s.spare.backend = nil
+		}
 	} else {
 		s.join(b)
 	}

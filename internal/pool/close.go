@@ -8,12 +8,18 @@ const (
 	idleLimit      = 10 * time.Minute
 )
 
-func (s *Scheduler) overShare() bool { return len(s.backends)-s.census[Closing] > s.facts.Share }
+func (s *Scheduler) overShare() bool { return s.excess() > 0 }
 
 // shrink closes what is over the share, or has not been needed for a long time. For a moment
 // it spares the lines that need theirs, since a backend of another may come free.
 func (s *Scheduler) shrink() Decision {
 	now := s.facts.Now
+	if d := s.useSpare(); d != nil {
+		return d
+	}
+	if d := s.closeLeaving(); d != nil {
+		return d
+	}
 	if s.overShare() {
 		if d := s.closeOldest(func(b *Backend) bool { return now-b.Since > forgottenAfter && !b.reserved() }); d != nil {
 			return d
@@ -76,9 +82,10 @@ func (s *Scheduler) mayTake(to *Line, b *Backend, idled time.Duration) bool {
 		return false
 	case to.isPrimary() && to.open == 0:
 		return kept == nil || b.FreedAt != 0 // its work has no other way, so it waits only until the backend has had a turn
-	case len(from.idle) == 1 && kept != nil && (from.passed.len() > 0 || s.guarded(kept)):
+	case len(from.idle) == 1 && kept != nil && (from.passed.len()+from.displaced.len() > 0 || s.guarded(kept)):
 		return false // it idles on purpose, for work that is not hoarding
 	case idled > 2*Stall && s.mayBreakIn(to) && (from.class.successor == nil || s.facts.Now-to.movedAt >= 5*Stall),
+		idled > forgottenAfter && r.StillFor(s.facts.Now) >= 5*Stall,
 		idled > forgottenAfter && !b.reserved() && left >= min(1, from.target) && s.facts.Now-r.queuedAt >= brief/2:
 		return true // its line is not using it, and the other stands still or has more than a burst
 	case from == &to.class.Replicas && s.facts.Now-from.askedAt < forgottenAfter:

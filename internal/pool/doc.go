@@ -6,7 +6,7 @@
 //
 //   - of a request: Enqueue, Cancel, and Learn at its end;
 //   - of a backend: Add, Enter (Idle is how it comes free), Hold, NoteFreed, Keep and Discard;
-//   - of the servers: NewEpoch, Expect, Resume, RoundTrip, Measured and Rest.
+//   - of the servers: NewEpoch, Expect, Resume, RoundTrip, Measured, Displace and Rest.
 //
 // Once in each turn the caller gives the facts to [Scheduler.Begin], and carries out what [Scheduler.Next]
 // decides until that is nil. [Scheduler.Behind] fills a place behind a request that has been sent. The relay's
@@ -54,4 +54,10 @@
 //     zone if no replica there has caught up with it, or once it has queued for half of ReplicaWait.
 //  12. Limits. A class keeps no more backends at work on a node than its cores can use, and opens none beyond that (limit.go).
 //  13. Quotas. An operator may keep a part of the share for some classes, hold them to one, or weigh them (quota.go).
+//
+// # Those who wait for locks
+//
+//  14. Displacing. When a queue stands still or the share is overdrawn, the youngest waiters that can start over go back to the queue,
+//     where they let others go first (displace.go).
+//  15. The spare. A request that may end a wait, and gets no other, has one backend beyond the share (spare.go).
 package pool

@@ -25,7 +25,10 @@ func (s *Scheduler) grant(l *Line) Decision {
 		}
 	}
 	last := len(l.idle) == 1
-	if r := s.inTurn(l, last); r != nil && !s.heldBack(r, last) && !s.overQuota(r) && !s.awaitsWindow(r) {
+	if r := s.inTurn(l, last); r != nil && r.Picky { // it has been displaced, and now goes back among its like
+		r.Cancel().Displaced = false
+		s.Enqueue(r, s.facts.Now)
+	} else if r != nil && !s.heldBack(r, last) && !s.overQuota(r) && !s.awaitsWindow(r) {
 		if b := s.pick(r); b != nil {
 			return s.start(r, b)
 		}
@@ -43,6 +46,9 @@ func (s *Scheduler) inTurn(l *Line, last bool) *Request {
 	if older := l.passed.first(); older != nil && (r == nil || older.Place <= r.Place) && !s.hoards(older, last) {
 		return older
 	}
+	if again := l.displaced.first(); again != nil && s.triesAgain(again, r, last) {
+		return again
+	}
 	return r
 }
 
@@ -52,8 +58,10 @@ func (s *Scheduler) head(l *Line, last bool) *Request {
 
 // heldBack reports whether a request must wait although it is next, and keep those behind it waiting.
 func (s *Scheduler) heldBack(r *Request, last bool) bool {
-	return last && s.guarded(r) || s.facts.LogLags && !r.reads()
+	return last && s.guarded(r) || s.awaitsLog(r)
 }
+
+func (s *Scheduler) awaitsLog(r *Request) bool { return s.facts.LogLags && !r.reads() }
 
 // pick returns the idle backend that suits the request best, or nil.
 func (s *Scheduler) pick(r *Request) (best *Backend) {
@@ -152,7 +160,7 @@ func (s *Scheduler) WillStack(b *Backend) bool {
 func (s *Scheduler) candidate(b *Backend, at Vacancy) *Request {
 	last := len(b.Line.idle) == 0
 	switch r := s.head(b.Line, last); {
-	case r == nil || s.keptFrom(b, r) || b.Line.picky.len() > 0 && (s.kept(b) || at == BehindCommit && s.mayReplace(b.Node.Class, 0)):
+	case r == nil || r.Picky && r.Displaced || b == s.spare.backend || b.leaving || s.keptFrom(b, r) || b.Line.picky.len() > 0 && (s.kept(b) || at == BehindCommit && s.mayReplace(b.Node.Class, 0)):
 	case at == BehindReads:
 		return s.warmRead(r, b)
 	case r.reads() || r.Urgent || s.heldBack(r, last):

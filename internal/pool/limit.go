@@ -43,6 +43,7 @@ type server struct {
 	full           bool // its cores have next to no idle time
 	asked          bool
 	askedAt, retry time.Duration
+	findWaitersAt  time.Duration
 	stretch        float64       // how many times longer a statement takes for want of a core
 	covers         time.Duration // the time that the answer is of
 	crowding       float64       // over 1, it has more runnable backends than it needs

@@ -53,6 +53,7 @@ func (*task) Rate(*Backend) int    { return Best }
 func (*task) Warm(*Backend) bool   { return true }
 func (*task) Spoils(*Backend) bool { return false }
 func (*task) Altered(string) bool  { return false }
+func (*task) IsTable(string) bool  { return true }
 
 func newHost(proxies int, cores float64, trip time.Duration) *host {
 	h := &host{Rand: rand.New(rand.NewPCG(1, 2)), now: time.Hour, cores: cores, trip: trip}

@@ -26,6 +26,8 @@ type Owner interface {
 	Warm(b *Backend) bool
 	// Spoils reports whether the request would make a backend unfit for those that it is kept for.
 	Spoils(b *Backend) bool
+	// IsTable tells the name of a table from that of a function or a type.
+	IsTable(name string) bool
 	// Altered reports whether an open transaction is known to be changing a table's definition.
 	Altered(table string) bool
 }
@@ -47,6 +49,9 @@ type Request struct {
 	UsesUp  bool // its text shows that it will leave its backend unfit for others
 	Picky   bool // only some backends will do, and there may be none; not with Urgent
 
+	Displaced bool // it has waited for a lock, and made way
+	Rescues   bool // it may have the spare backend; only with Urgent
+
 	queue    *queue // nil unless it waits
 	queuedAt time.Duration
 	number   uint64 // among the picky ones
@@ -59,6 +64,7 @@ type Line struct {
 	class          *Class
 	urgent, normal queue
 	passed         queue // their shapes were hoarding when their turn came
+	displaced      queue // they have waited for a lock, and made way
 	picky          queue // in the order of their numbers
 	roomMade       bool  // a backend has been closed for those
 	expected       int   // requests that wait for a new primary to serve
@@ -83,15 +89,21 @@ type Line struct {
 
 func (l *Line) isPrimary() bool { return l == &l.class.Primary }
 
+func (l *Line) queues() [5]*queue {
+	return [...]*queue{&l.urgent, &l.normal, &l.passed, &l.picky, &l.displaced}
+}
+
 // Waiting returns the number of requests.
-func (l *Line) Waiting() int { return l.urgent.len() + l.normal.len() + l.passed.len() + l.picky.len() }
+func (l *Line) Waiting() int {
+	return l.urgent.len() + l.normal.len() + l.passed.len() + l.picky.len() + l.displaced.len()
+}
 
 // Open returns the number of backends that are not closing.
 func (l *Line) Open() int { return l.open }
 
 // First returns a request that is at the front, or nil.
 func (l *Line) First() *Request {
-	return cmp.Or(l.urgent.first(), l.normal.first(), l.passed.first(), l.picky.first())
+	return cmp.Or(l.urgent.first(), l.normal.first(), l.passed.first(), l.picky.first(), l.displaced.first())
 }
 
 // Stuck reports whether the last turn left a primary's queue waiting with no login under way, or about to be tried again.
@@ -118,6 +130,8 @@ func (s *Scheduler) Enqueue(r *Request, now time.Duration) bool {
 	l, q := r.Line, &r.Line.normal
 	if r.Urgent {
 		q = &l.urgent
+	} else if r.Displaced {
+		q, r.Place = &l.displaced, now
 	} else if r.Picky {
 		s.pickyCount++
 		q, r.Place, r.number = &l.picky, now, s.pickyCount
@@ -146,7 +160,7 @@ func (s *Scheduler) list(l *Line) {
 // and reads for which no replica that has caught up has a backend, or is getting one.
 func (s *Scheduler) refuse(l *Line) Decision {
 	f := &s.facts
-	for _, q := range [...]*queue{&l.urgent, &l.normal, &l.passed, &l.picky} {
+	for _, q := range l.queues() {
 		if r := q.oneTooMany(); r != nil {
 			return Refuse{r.Cancel()}
 		}

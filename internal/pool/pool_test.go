@@ -25,6 +25,7 @@ type rig struct {
 	usedUp   map[*Backend]bool
 
 	tableLocked bool
+	observe     func(Decision) // if set, it follows each
 
 	dialled, closed, served, servedApart, parsed int
 	longest                                      time.Duration
@@ -44,6 +45,8 @@ type job struct {
 func (j *job) Warm(b *Backend) bool { return slices.Contains(j.rig.prepared[b], j.statement) }
 
 func (j *job) Spoils(b *Backend) bool { return j.mark != 0 && j.rig.marks[b] != j.mark }
+
+func (j *job) IsTable(string) bool { return true }
 
 func (j *job) Altered(table string) bool { return table == "altered" }
 
@@ -107,7 +110,9 @@ func (g *rig) run(d time.Duration, each func()) {
 		g.RoundTrip(g.trip)
 		g.Begin(g.facts)
 		for d := g.Next(); d != nil; d = g.Next() {
-			g.carryOut(d)
+			if g.carryOut(d); g.observe != nil {
+				g.observe(d)
+			}
 		}
 	}
 }

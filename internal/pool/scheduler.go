@@ -72,6 +72,9 @@ type Scheduler struct {
 	pickyCount     uint64
 	reconsideredAt time.Duration
 	inquiredAt     time.Duration
+	spare          spare
+
+	waitersSoughtAt, waitersSeenUntil time.Duration
 
 	sampled float64 // for how many times loadOver the loads have been
 
@@ -109,7 +112,7 @@ func (s *Scheduler) Begin(f Facts) {
 
 // steps is a turn, each for every line that has a queue. Backends move before they are granted, or a busy line would never give one up.
 var steps = [...]func(*Scheduler, *Line) Decision{
-	(*Scheduler).refuse, (*Scheduler).move, (*Scheduler).grantPicky, (*Scheduler).replace, (*Scheduler).grant,
+	(*Scheduler).refuse, (*Scheduler).move, (*Scheduler).grantPicky, (*Scheduler).replace, (*Scheduler).grant, (*Scheduler).openSpare,
 }
 
 // Next returns the next decision of the turn, or nil at its end. Events may come between calls.
@@ -133,6 +136,9 @@ func (s *Scheduler) Next() Decision {
 	if d := s.dial(); d != nil {
 		return d
 	}
+	if d := s.findWaiters(); d != nil {
+		return d
+	}
 	if d := s.measure(); d != nil {
 		return d
 	}
@@ -150,6 +156,9 @@ func (s *Scheduler) willRedial(n *Node) bool {
 
 // Hungry reports whether anybody is left waiting after a turn.
 func (s *Scheduler) Hungry() bool { return len(s.hungry) > 0 }
+
+// Short reports whether there is another use for a backend, here or in another proxy.
+func (s *Scheduler) Short() bool { return s.Hungry() || s.overShare() }
 
 // NewEpoch names the primary.
 func (s *Scheduler) NewEpoch(primary string) {

@@ -40,7 +40,11 @@ func (h *Shape) Quick() bool { return h == nil || h.cost < unstackable }
 func (h *Shape) slow() bool { return h != nil && h.cost >= slowCost }
 
 // Unstack keeps the shape out of stacks for a while.
-func (h *Shape) Unstack() { h.cost = max(h.cost, 2*unstackable) }
+func (h *Shape) Unstack() {
+	if h != nil {
+		h.cost = max(h.cost, 2*unstackable)
+	}
+}
 
 // Learn notes how long a request has kept its backend, alone or stacked among other reads. It comes before NoteFreed.
 func (b *Backend) Learn(r *Request, sentAt, now time.Duration, stacked bool) {

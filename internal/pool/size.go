@@ -137,8 +137,14 @@ func (s *Scheduler) stalled(l *Line) bool { return l.isPrimary() && s.facts.Now-
 
 // Wanted returns how many backends the proxy could keep busy, as of the last turn. A long queue must ask for more
 // than a short one, or the proxies would get equal shares whatever their load. But much of it is only a burst.
+// A line that is starved wants more than the share, since whatever room is left in that is being kept for others.
 func (s *Scheduler) Wanted() int {
 	wanted := s.census[Busy] + s.census[Dialing] + s.census[Unconfirmed]
+	for _, l := range s.hungry {
+		if l.lacks > 0 && wanted < s.facts.Share && s.starved(l) > 0 && !s.AtQuota(l.class) {
+			wanted = s.facts.Share
+		}
+	}
 	for _, l := range s.hungry {
 		wanted += min(l.lacks, burst+(l.lacks-burst)/4) + min(l.picky.len(), 1)
 	}

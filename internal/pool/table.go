@@ -13,7 +13,6 @@ import (
 type table struct {
 	running int
 	movedAt time.Duration // when one last went on to something else, or the first came
-	burst   int           // how many have come since, and since none was seen to wait for its lock
 
 	inquireAt   time.Duration
 	lockedUntil time.Duration // so long its backends are taken to wait for all of it, and not for some rows
@@ -30,9 +29,6 @@ type Inquire struct {
 
 // Answer takes that number.
 func (q Inquire) Answer(waiting int, now time.Duration) {
-	if waiting == 0 { // or else the rest may be on their way to the lock
-		q.table.burst = 0
-	}
 	if q.table.inquireAt, q.table.lockedUntil = now+inquireEvery, 0; 2*waiting > len(q.Backends) {
 		q.table.lockedUntil = now + recently
 	}
@@ -94,7 +90,7 @@ func (b *Backend) Continue(h *Shape, now time.Duration) {
 func (b *Backend) holdTables(names []string, now time.Duration) {
 	const most = 8 << 10
 	for _, t := range b.tables {
-		t.running, t.movedAt, t.burst = t.running-1, now, 0
+		t.running, t.movedAt = t.running-1, now
 	}
 	l := b.Line
 	if b.tables = b.tables[:0]; l.tables == nil || len(l.tables) > most {
@@ -106,7 +102,6 @@ func (b *Backend) holdTables(names []string, now time.Duration) {
 			t = &table{}
 			l.tables[name] = t
 		}
-		t.burst++
 		if t.running++; t.running == 1 {
 			t.movedAt = now
 		}
@@ -115,19 +110,17 @@ func (b *Backend) holdTables(names []string, now time.Duration) {
 }
 
 // crowdsTable reports whether the request may come to a table that has over half of its line, and has given none back for so long.
-// Common shapes may only be waiting for one row, so they count only if the table is known to be locked,
-// or if they have come in a burst and that is not known yet.
+// Common shapes may only be waiting for one row, so they count only if the table is known to be locked.
 func (s *Scheduler) crowdsTable(r *Request, still time.Duration) bool {
 	l := r.Line
 	return r.Shape != nil && !r.Urgent && s.eighth() > 0 && slices.ContainsFunc(r.Shape.reaches, func(name string) bool {
 		switch t := l.tables[name]; {
-		case t == nil || 2*t.running <= l.open || s.facts.Now-t.movedAt < still:
+		case t == nil || 2*t.running <= l.open || s.facts.Now-t.movedAt < still || !r.Owner.IsTable(name):
 			return false
 		case r.Owner.Altered(name), s.facts.Now < t.lockedUntil && (!r.reads() || !l.isPrimary()): // a standby knows only the locks that stop reads
 			return true
 		default:
-			untold := 2*t.burst > l.open && s.facts.Now-t.movedAt < recently
-			return !r.reads() && l.open > s.facts.Share/2 && (untold || 2*s.rareOn(t) > l.open)
+			return !r.reads() && l.open > s.facts.Share/2 && 2*s.rareOn(t) > l.open
 		}
 	})
 }

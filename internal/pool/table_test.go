@@ -69,36 +69,3 @@ func TestASecondWriteGetsTheLastBackendUnlessTheWholeTableIsLocked(t *testing.T)
 		}
 	}
 }
-
-func TestABurstLeavesTheLastBackendUntilItsTableIsKnownToBeFree(t *testing.T) {
-	for _, whole := range []bool{false, true} {
-		g := newRig(16)
-		g.tableLocked = whole
-		send := func(key uint64, table string) *Request {
-			j := &job{rig: g}
-			j.Request = Request{Owner: j, Line: &g.class.Primary, Place: g.facts.Now, Shape: g.class.Shape(key)}
-			j.Shape.Name(func() []string { return []string{table} })
-			g.Enqueue(&j.Request, g.facts.Now)
-			return &j.Request
-		}
-		linger := func() {
-			for b := range g.running {
-				g.running[b] = g.facts.Now + Stall
-			}
-		}
-		for key := range uint64(16) { // which opens every backend
-			send(10+key, string(rune('a'+key)))
-		}
-		g.run(2*time.Second, linger)
-		g.run(2*Stall, func() {})
-		for range 15 {
-			send(1, "locked")
-		}
-		second := send(2, "locked")
-		g.run(2*Stall, linger)
-		bystander := send(3, "other")
-		if g.run(2*Stall, linger); (second.Backend == nil) != whole || (bystander.Backend != nil) != whole {
-			t.Errorf("locked: %v; the second write has a backend: %v; one for another table: %v", whole, second.Backend != nil, bystander.Backend != nil)
-		}
-	}
-}

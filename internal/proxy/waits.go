@@ -14,6 +14,13 @@ func (w world) WaitingForTables(node string, pids []uint32, done func(int)) {
 	})
 }
 
+func (w world) LockWaits(node string, done func([]control.LockWait)) {
+	w.call(callTimeout, func(ctx context.Context) func() {
+		waits, _ := w.agents.LockWaits(ctx, node) // then none is known to
+		return func() { done(waits) }
+	})
+}
+
 func (w world) AwaitSignals(b control.Backend, done func(error)) {
 	w.aside(callTimeout, func(ctx context.Context) func() {
 		err := w.agents.AwaitSignals(ctx, b)

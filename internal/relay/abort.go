@@ -149,11 +149,11 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.started || s.pin == 0 {
 		s.abandon()
 	}
-	if w.started || w.recovered {
+	ran, resets := w.started || w.recovered || w.journal.Verifying(), w.onlyResets()
+	if ran {
 		s.statements.Undo(0)
 		s.statements.Redo(w.known)
 	}
-	ran, resets := w.started || w.recovered, w.onlyResets()
 	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
 	owed, asServer := w.owed, serverWouldGive(e) && !ran
 	w.failedBefore = w.takenForFailed(w.live.status)

@@ -246,6 +246,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.wait == forBackend && s.queuedTooLong(waited):
 			s.fail(errNoBackend)
 		case w.wait == forBackend:
+			s.tendRescue()
 			s.leaveStalledPool()
 		}
 	case forVerdict:

@@ -21,7 +21,7 @@ var fates = []struct {
 }{
 	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed;
 		queuing: waits arrivals; arrivals: latest; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
-		attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws introspection lending restoration before ending marks;
+		attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws introspection lending restoration before ending marks displacement; txn: respite;
 		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text`, ""},
 
 	// Between transactions.
@@ -72,6 +72,7 @@ var fates = []struct {
 	{derived, `placing: likesFresh opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted;
 		needs: unset noTemp path noPath startup modules spare noTempSchema; queuing: request alias servedFor; train: joinable;
 		routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
+	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
 	{safelyLost, `txn: values caughtUp hadError answeredTo listed firstJudged ran;
 		tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
 		dependencies: weakest sight tables restarting mayHold firstResting writesBefore suspended suspendedIn lastRowsOwed;

@@ -21,6 +21,7 @@ type Counters struct {
 	Followed                       uint64 // transactions sent behind another session's commit
 	StackedWrites                  uint64 // sent behind another session's unanswered write
 	OverranWrites                  uint64 // run again alone, because they were slow with others behind them
+	Displaced                      uint64 // cancelled as they waited for a lock, to make way for others
 	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
 	Held                           uint64 // waits of the primary's replies for the quorum
 	TooEarly                       uint64 // reads run again because their replica may not have been fresh

@@ -77,6 +77,7 @@ func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.
 // An error leaves the risk as it was, since that answer may yet be withheld from the client.
 func (w *work) noteAnswered() {
+	w.displacement.answered()
 	if w.xidState != xidNone {
 		w.xidState = xidUnasked // an error may have skipped the question
 	}
@@ -87,6 +88,7 @@ func (w *work) noteAnswered() {
 
 // noteReplyTo follows a reply to the client's statement. One that comes ahead of the first write tells of no lock.
 func (w *work) noteReplyTo(e *expect) {
+	w.displacement.noteReply(e)
 	harmless := len(e.fx) > 0 && !w.stale && !w.distrust && !e.fx[0].RunsCode && e.fx[0].Kind != effects.Execute &&
 		(e.fx[0].Flags&(effects.Writes|effects.Opaque|effects.Unparsed) == 0 || e.fx[0].IsNotify)
 	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless) || w.weakest != effects.OnOwnRows && !w.read

@@ -41,7 +41,7 @@ func (s *Session) ask(req pool.Request) {
 	if s.waitedToPrepare() > 0 && w.began != w.servedFor { // it is the second half of a statement
 		req.Place, req.Begun = min(req.Place, s.place), true
 	}
-	req.Begun = req.Begun || s.partlyDone || s.serves != nil
+	req.Begun = req.Begun || s.partlyDone || s.serves != nil || w.journal.Verifying()
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
@@ -54,6 +54,11 @@ func (s *Session) ask(req pool.Request) {
 	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
 	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.isPicky()
 	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
+	if req.Displaced = w.respite.take(); req.Displaced {
+		req.Urgent, req.Picky = false, s.isPicky()
+	} else if !req.Picky && endsWaits(w.first) {
+		req.Urgent = true
+	}
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
 		s.fail(errNoBackend)
@@ -88,6 +93,8 @@ func (a *asker) Warm(pb *pool.Backend) bool {
 	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
 }
 
+func (a *asker) IsTable(name string) bool { return a.class.db.analyzer.IsRelation(name) }
+
 func (a *asker) Altered(table string) bool {
 	return slices.Contains(a.class.db.coming.Names, table) || slices.Contains(a.class.db.changing.Names, table)
 }
@@ -121,6 +128,8 @@ func (r *Relay) schedule() {
 			backendOf(d.Backend).retire()
 		case pool.Inquire:
 			r.world.WaitingForTables(d.Backends[0].Node.Name, pidsOf(d.Backends), func(n int) { d.Answer(n, r.world.Now()) })
+		case pool.FindWaiters:
+			r.findWaiters(d)
 		case pool.Grant:
 			r.grant(sessionOf(d.Request), backendOf(d.Backend))
 		case pool.Dial:

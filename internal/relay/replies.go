@@ -207,7 +207,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == closing // a deferred trigger may have drawn
 	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
 	if string(code) == codeCanceled {
-		w.overran = w.timed
+		w.overran = w.timed || s.madeWay()
 	}
 	position, placed := errorPosition(msg)
 	mistake := placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 // in the text: none of it ran
@@ -250,6 +250,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		if msg = told.Append(nil); !s.rollbackUndoesAll() {
 			_ = s.report(told)
 		}
+	case string(code) == codeCanceled && w.displacement.signalled && !w.cancelled():
+		msg = s.report(s.forRequest(errDisplaced)).Append(nil)
 	case w.targets != nil && w.targets.refusal != nil:
 		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error

@@ -131,7 +131,7 @@ func (s *Session) Receive(p []byte) {
 	} else {
 		w.journal.Take(p, !w.refersToInput())
 	}
-	if w.began == 0 && w.wait != forInput {
+	if w.began == 0 && (w.wait != forInput || w.journal.Verifying()) {
 		w.began = s.r.now // it waits for a replay
 	}
 	if w.wait == forInput {

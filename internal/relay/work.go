@@ -93,6 +93,7 @@ type txn struct {
 	placing
 	basis      replay.Basis
 	values     generated.Values
+	respite    respite
 	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
 	hadError   bool         // a server has given its client one
 	answeredTo int          // the place in the input up to which the client has had whole answers
@@ -133,8 +134,9 @@ type attempt struct {
 	reads blockReads
 	judgement
 	steering
-	schema schemaChange
-	made   made
+	schema       schemaChange
+	made         made
+	displacement displacement
 	tenure
 	draws
 	introspection

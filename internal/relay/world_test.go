@@ -86,6 +86,10 @@ func (w *simulation) WaitingForTables(_ string, _ []uint32, done func(int)) {
 	w.later(func() { done(0) })
 }
 
+func (w *simulation) LockWaits(_ string, done func([]control.LockWait)) {
+	w.later(func() { done(nil) })
+}
+
 func (w *simulation) AwaitSignals(_ control.Backend, done func(error)) {
 	w.later(func() { done(w.signalsLate) })
 }

@@ -1,7 +1,7 @@
 # Statements that wait for a table's lock took every backend
 
-Status: partly fixed
-Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write`, `table_lock_takes_every_backend`, K24, D35, `reads_of_a_locked_table_take_every_backend` (open), `slow_writes_to_a_locked_table_take_every_backend` (open)
+Status: fixed
+Cases: `table_lock_under_a_burst`, `table_lock_beside_a_common_write`, `table_lock_takes_every_backend`, K24, D35, `reads_of_a_locked_table_take_every_backend`, `slow_writes_to_a_locked_table_take_every_backend`, `commit_prepared_behind_its_waiters`, `lock_waiters_make_way`, `replica_waiters_make_way`, `waits_are_ended_on_a_full_pool`
 
 **Found by** the developers and by a review of commit 3599dc4. Twenty different writes to a locked table, on a budget of 16, gave a write to another table 53300.
 
@@ -20,6 +20,6 @@ A burst could still take every backend within those 50 ms. Now, when writes to o
 
 **Cost.** If the table is not locked, such a write waits for the first backend that comes back, or about 50 ms, and those behind it wait too.
 
-**Not covered.** A server so slow that none of the burst has reached the lock in 50 ms, and a burst of reads on the primary.
+**Replaced.** That missed a server so slow that none of the burst had reached the lock in 50 ms, and a burst of reads on the primary. The rule for bursts and its cost are gone, and [waiters make way](../lock-waiters.md) instead.
 
-**Test.** Those of `internal/pool/table_test.go`. The case of the burst passed, and was replaced by one of those, since it rests on that timing.
+**Test.** Those of `internal/pool/table_test.go` and `displace_test.go`, and the cases.

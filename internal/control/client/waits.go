@@ -12,6 +12,12 @@ func (c *Client) WaitingForTables(ctx context.Context, node string, pids []uint3
 	return n, err
 }
 
+// LockWaits lists all of its clients that wait for any lock.
+func (c *Client) LockWaits(ctx context.Context, node string) (waits []control.LockWait, err error) {
+	err = c.callNode(ctx, node, control.PathLockWaits, struct{}{}, &waits)
+	return waits, err
+}
+
 // AwaitSignals returns once each commit that has freed its locks has also signalled a listening backend, if it is to.
 func (c *Client) AwaitSignals(ctx context.Context, b control.Backend) error {
 	return c.callNode(ctx, b.Node, control.PathSignalled, b.PID, &struct{}{})

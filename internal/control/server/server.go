@@ -102,6 +102,7 @@ func New(cfg Config) *Server {
 		return control.Hello{Clock: time.Since(s.fleet.origin)}, nil
 	})
 	handle(s, control.PathTableWaits, s.waitingForTables)
+	handle(s, control.PathLockWaits, s.lockWaits)
 	handle(s, control.PathSignalled, s.awaitSignals)
 	handle(s, control.PathAudit, s.audit)
 	handle(s, control.PathTally, s.tally)

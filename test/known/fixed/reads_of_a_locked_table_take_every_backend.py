@@ -3,8 +3,8 @@
 Steps: on one node with a budget of 16, lock a table. Twenty different reads of it reach a proxy together. Another client writes elsewhere. That is done five times.
 With CONTROL=1 the twenty are writes.
 Expected: that write succeeds.
-Today: it gets 53300.
-Cause: only a burst of writes leaves the last backend until the agent has said what they wait for (internal/pool).
+Before: it got 53300.
+Versions: 15 and 18
 """
 
 import os

@@ -3,8 +3,8 @@
 Steps: on one node with a budget of 16, lock a table. The backends stand still, as on a slow server. Twelve like writes to it reach a proxy,
 and 0.3 s later eight different ones. The backends run again, and another client writes elsewhere. That is done five times. With CONTROL=1 they never stand still.
 Expected: that write succeeds.
-Today: it gets 53300.
-Cause: the agent is asked after 50 ms what the backends wait for, and none is at the lock yet (internal/pool).
+Before: it got 53300.
+Versions: 15 and 18
 """
 
 import os
