@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -26,7 +28,9 @@ func init() {
 		help: `
 A client whose proxy's host is lost cannot know whether its last commit took effect.
 This reads the answer from the primary's write-ahead log, so run it soon. The rows
-that a transaction wrote have its XID as their xmin.`,
+that a transaction wrote have its XID as their xmin.
+
+If the log cannot prove that the list is whole, it says "incomplete" and exits with 1.`,
 		takesArgs: true,
 		setup:     setupCommits,
 	})
@@ -58,17 +62,22 @@ func setupCommits(flags *flag.FlagSet) func(context.Context, []string) error {
 		}
 		defer agents.Close()
 		commits, err := agents.LastCommits(ctx, request)
-		shortenXIDs(commits.Last)
-		shortenXIDs(commits.Unsigned)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case len(commits.Last) == 0:
-			return fmt.Errorf("the log has no commit through a proxy named %q since it begins, at %s%s", request.Proxy, commits.LogStart.Format(commitTime), describeUnnamed("; ", commits))
-		case *asJSON:
-			return json.NewEncoder(os.Stdout).Encode(commits)
+		} else if len(commits.Last) == 0 && len(commits.DisputedXIDs) == 0 {
+			return errors.Join(fmt.Errorf("the log has no commit through a proxy named %q", request.Proxy), incompleteness(commits))
 		}
-		return printCommits(os.Stdout, commits)
+		shortenXIDs(commits.Last)
+		incomplete := incompleteness(commits)
+		if *asJSON {
+			err = json.NewEncoder(os.Stdout).Encode(struct {
+				control.Commits
+				Incomplete bool `json:"incomplete,omitempty"`
+			}{commits, incomplete != nil})
+		} else {
+			err = printCommits(os.Stdout, commits)
+		}
+		return errors.Join(err, incomplete)
 	}
 }
 
@@ -79,9 +88,10 @@ func shortenXIDs(lines []control.Commit) {
 	}
 }
 
-func printCommitLines(w io.Writer, lines []control.Commit) {
+func printCommits(out io.Writer, commits control.Commits) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "CLIENT\tPID\tXID\tCOMMITTED")
-	for _, c := range lines {
+	for _, c := range commits.Last {
 		xid, when := fmt.Sprint(c.XID), c.Time.UTC().Format(commitTime)
 		if c.Time.IsZero() {
 			when = "not yet; ask again"
@@ -90,36 +100,28 @@ func printCommitLines(w io.Writer, lines []control.Commit) {
 		}
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", c.Address, c.PID, xid, when)
 	}
-}
-
-func printCommits(out io.Writer, commits control.Commits) error {
-	const unsigned = "The following lines are not signed. They are from a proxy of commit e453cbd, or a role has forged them."
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	if commits.NoneSigned {
-		fmt.Fprintln(w, unsigned)
-	}
-	printCommitLines(w, commits.Last)
-	if len(commits.Unsigned) > 0 {
-		fmt.Fprintln(w, unsigned)
-		printCommitLines(w, commits.Unsigned)
-	}
-	if !commits.LogStart.IsZero() {
-		fmt.Fprintf(w, "The log goes back only to %s.\n", commits.LogStart.UTC().Format(commitTime))
-	}
-	if !commits.CallsFrom.IsZero() {
-		fmt.Fprintf(w, "A CALL or DO that began before %s may have no line.\n", commits.CallsFrom.UTC().Format(commitTime))
-	}
-	if commits.Unnamed > 0 {
-		fmt.Fprintln(w, describeUnnamed("", commits)+".")
+	if !commits.Since.IsZero() {
+		fmt.Fprintf(w, "Commits before %s are not listed.\n", commits.Since.UTC().Format(commitTime))
 	}
 	return w.Flush()
 }
 
-func describeUnnamed(lead string, commits control.Commits) string {
-	if commits.Unnamed == 0 {
-		return ""
-	}
+// incompleteness says why a commit that has no line may have taken effect all the same, or returns nil.
+func incompleteness(commits control.Commits) error {
 	const shown = 10
-	return fmt.Sprintf("%s%d transactions name no client, and may be of statements that commit by themselves, such as CALL; their XIDs begin with %v",
-		lead, commits.Unnamed, commits.UnnamedXIDs[:min(shown, len(commits.UnnamedXIDs))])
+	var reasons []string
+	if xids := commits.UnnamedXIDs; len(xids) > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d commits name no client, and may be of statements that commit by themselves, such as CALL; their XIDs begin with %v",
+			commits.Unnamed, xids[:min(shown, len(xids))]))
+	}
+	if xids := commits.DisputedXIDs; len(xids) > 0 {
+		reasons = append(reasons, fmt.Sprintf("a role has logged a marker again, so no line can be given for the XIDs that begin with %v", xids[:min(shown, len(xids))]))
+	}
+	if !commits.LogStart.IsZero() {
+		reasons = append(reasons, "the log goes back only to "+commits.LogStart.UTC().Format(commitTime))
+	}
+	if reasons == nil {
+		return nil
+	}
+	return errors.New("the list is incomplete, so look for a client's rows before you repeat its work:\n  " + strings.Join(reasons, "\n  "))
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 )
@@ -11,17 +12,27 @@ type AuthorKey [16]byte
 // AuthorKey returns the key of the credential's cluster.
 func (c *Credential) AuthorKey() AuthorKey { return AuthorKey(derive(c.seed, "authors")) }
 
-// A signature takes the place of these digits of a token's secret, so an agent of commit e453cbd reads the token as any other.
-// That leaves 83 bits to name the commit.
+// A signature takes the place of these digits of a token's secret. That leaves 83 bits to name the commit.
 const signatureStart, signatureEnd = 16, SecretDigits - 1
 
-// Sign changes a token that ends with its Author.
-func (k AuthorKey) Sign(token []byte) {
-	var text [96]byte
+// Sign changes a token that ends with its Author. It covers the digits that name the commit, so one token gives away no second.
+func (k AuthorKey) Sign(token []byte) { k.sign(token, token[:signatureStart]) }
+
+func (k AuthorKey) sign(token, name []byte) {
+	var text [112]byte
 	var digits [16]byte
-	sum := sha256.Sum256(append(append(text[:0], k[:]...), token[SecretDigits:]...))
+	sum := sha256.Sum256(append(append(append(text[:0], k[:]...), name...), token[SecretDigits:]...))
 	TokenDigits.Encode(digits[:], sum[:10])
 	copy(token[signatureStart:signatureEnd], digits[:])
+}
+
+// CommitName is what tells a token's commit from others.
+type CommitName [signatureStart]byte
+
+// NameOf returns false for a token that names only a client, and so has A for each of those digits.
+func NameOf(token string) (name CommitName, ok bool) {
+	copy(name[:], token)
+	return name, bytes.Count(name[:], []byte{'A'}) < len(name)
 }
 
 // Seal vouches that a proxy has copied those notifications in that database.
@@ -38,7 +49,8 @@ func (k AuthorKey) Signed(token string) bool {
 	if len(token) <= SecretDigits {
 		return false
 	}
-	signed := []byte(token)
+	signed, older := []byte(token), []byte(token)
 	k.Sign(signed)
-	return string(signed) == token
+	k.sign(older, nil) // as a proxy of commit ea48181 does
+	return string(signed) == token || string(older) == token
 }

@@ -57,19 +57,17 @@ type CommitsRequest struct {
 // Commits answers a CommitsRequest.
 type Commits struct {
 	Last []Commit `json:"commits"` // the latest first
-	// Unsigned has the further lines that unsigned markers would give. Those are forged, or from a proxy of commit e453cbd.
-	Unsigned []Commit `json:"unsigned,omitempty"`
-	// NoneSigned says that the log has no signed marker of the proxy's, and so Last goes by the others.
-	NoneSigned bool `json:"none_signed,omitempty"`
+	// Since is where the span begins, once the proxy's last commit is found. A client that has no line may have committed before then.
+	Since time.Time `json:"since,omitzero"`
 	// LogStart is set if the server's log does not go back as far as was asked. It is the time of its oldest commit.
 	LogStart time.Time `json:"log_start,omitzero"`
-	// CallsFrom is about how far back the log was read for calls that began before the span, if it was.
-	CallsFrom time.Time `json:"calls_from,omitzero"`
-	// Unnamed counts the transactions of that time that have committed or still may, and name no client: those of
-	// direct connections, of the server itself, and of statements that commit by themselves, whichever proxy they came through.
+	// Unnamed counts the commits of that time that name no client: those of direct connections, of the server itself,
+	// and of statements that commit by themselves, whichever proxy they came through. Autovacuum's are left out.
 	Unnamed int `json:"unnamed,omitempty"`
 	// UnnamedXIDs has the first MostUnnamed of them, in the form of a row's xmin.
 	UnnamedXIDs []uint32 `json:"unnamed_xids,omitempty"`
+	// DisputedXIDs has as many transactions, at most, that share a token or name two clients. They have no line.
+	DisputedXIDs []uint32 `json:"disputed_xids,omitempty"`
 }
 
 // MostUnnamed bounds Commits.UnnamedXIDs.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `TestCommitsKeepsUnsignedLinesApart`, in which a client now commits during the command.
+**Test.** None now: [the second reading is gone](../incomplete-commits.md).

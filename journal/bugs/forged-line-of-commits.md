@@ -1,7 +1,7 @@
 # A role could put a line of `holdfast commits` in another client's name
 
 Status: partly fixed
-Cases: `forged_line_of_commits`, K33, `commits_believes_a_repeated_marker` (open)
+Cases: `forged_line_of_commits`, K33, `commits_believes_a_repeated_marker`
 
 **Found by** the developers, and reproduced by a model.
 
@@ -14,7 +14,9 @@ The agent goes by signed markers. If it has met an unsigned one for that proxy, 
 
 **Cost.** One SHA-256 for each commit. A token has 83 random bits in place of 128. For a proxy that has signed nothing, the command reads the whole log.
 
-**Not covered.** A role that has learnt one of its own tokens can log it again. That gives a false line for its own connection, and can move the end of the span, as `--before` and `--span` can undo.
-The signature cannot cover the XID, which the proxy does not know yet.
+**A role's own token.** The signature cannot cover the XID, which the proxy does not know yet. So a token that comes twice, or a transaction with two clients, now [makes the list incomplete](../incomplete-commits.md).
+The second reading for unsigned lines went with that: their commits name no client.
 
-**Test.** The case, and `TestCommitsKeepsUnsignedLinesApart` in `test/cli`.
+**Left.** An exact copy of a token whose own commit is older than the span, logged by a `DO` or `CALL`, gives a false line for that role's own connection, and moves the span. The command prints where the span begins.
+
+**Tests.** The cases, and `TestCommitsFailsUnlessEachCommitIsAccountedFor` in `test/cli`.

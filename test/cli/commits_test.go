@@ -53,7 +53,7 @@ func TestCommitsListsTheLastOfEachClientOfALostProxy(t *testing.T) {
 		} {
 			var commits control.Commits
 			output, _ := run(t, append(command, "--json", flag)...)
-			err, got := json.Unmarshal([]byte(output), &commits), ""
+			err, got := json.NewDecoder(strings.NewReader(output)).Decode(&commits), ""
 			for _, commit := range commits.Last {
 				if time.Since(commit.Time).Abs() < testkit.Patience {
 					got += fmt.Sprintln(commit.Address, commit.PID, commit.XID)
@@ -63,7 +63,7 @@ func TestCommitsListsTheLastOfEachClientOfALostProxy(t *testing.T) {
 				t.Errorf("with %s it said\n%s\nwant\n%s", flag, output, want)
 			}
 		}
-		expect(t, 0, a.PgConn().Conn().LocalAddr().String(), command...)
+		expect(t, 1, a.PgConn().Conn().LocalAddr().String(), command...) // the junk names no client
 		expect(t, 1, `no commit through a proxy named "proxy9"`, "commits", "proxy9", "--config", c.ConfigPath("db1"))
 		expect(t, 1, "takes the cluster's secret", "commits", "proxy1", "--config", c.ConfigPath("proxy2"))
 	})
@@ -88,7 +88,7 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 		// A commit that is slow has logged its marker, and nothing more.
 		begin := func(pid uint32, work string) (*pgx.Conn, uint64) {
 			conn := testkit.Connect(t, c.PrimaryNode(t).DSN)
-			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: pid}.Append([]byte(strings.Repeat("A", control.SecretDigits)))
+			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: pid}.Append([]byte(strings.Repeat(fmt.Sprint(pid), control.SecretDigits)))
 			identity.Proxies().AuthorKey().Sign(token)
 			do(conn, fmt.Sprintf("begin; %s; select pg_logical_emit_message(true, 'holdfast', '%s ' || pg_current_xact_id())", work, token))
 			return conn, number(conn, "pg_current_xact_id()")
@@ -110,7 +110,7 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 
 		var commits control.Commits
 		output, _ := run(t, "commits", "proxy1", "--config", c.ConfigPath("db1"), "--json", "--span", "1ns")
-		testkit.Must(t, json.Unmarshal([]byte(output), &commits))
+		testkit.Must(t, json.NewDecoder(strings.NewReader(output)).Decode(&commits))
 		got := map[uint64]bool{}
 		for _, commit := range commits.Last {
 			got[commit.XID] = !commit.Time.IsZero()
@@ -119,7 +119,7 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 			!slices.Contains(commits.UnnamedXIDs, uint32(number(direct, "select xmin from t where n = 2"))) {
 			t.Errorf("with %d slow, %d open and %d large, it said %s", slowXID, openXID, largeXID, output)
 		}
-		expect(t, 0, "name no client", "commits", "proxy1", "--config", c.ConfigPath("db1"))
+		expect(t, 1, "name no client", "commits", "proxy1", "--config", c.ConfigPath("db1"))
 	})
 }
 
@@ -187,7 +187,7 @@ func TestCommitsNamesTheClientsOfWorkThatHasNoMarker(t *testing.T) {
 				}
 				var commits control.Commits
 				output, _ := run(t, "commits", "proxy1", "--config", c.ConfigPath("db1"), "--json", "--span", "1h")
-				testkit.Must(t, json.Unmarshal([]byte(output), &commits))
+				testkit.Must(t, json.NewDecoder(strings.NewReader(output)).Decode(&commits))
 				var got []string
 				for _, commit := range slices.DeleteFunc(commits.Last, func(c control.Commit) bool { return c.PID != client.PID() }) {
 					line := "called"

@@ -19,17 +19,25 @@ import (
 
 var _ server.CommitLister = (*Services)(nil)
 
-// segmentQuery gives the commits, Holdfast's messages and the next xid of each list of running transactions, as far as they start from $1
-// and before $3, the latest first. The scan goes on to $2, for the record that crosses into later segments. A last row gives the end of the first record.
+// segmentQuery gives the commits, Holdfast's messages, the next xid of each list of running transactions and the records that tell whether
+// a transaction is autovacuum's, as far as they start from $1 and before $3, the latest first. The scan goes on to $2, for the record
+// that crosses into later segments. A last row gives the end of the first record.
+// The four files are those of pg_statistic, pg_statistic_ext_data and their TOAST tables, unless they have been rewritten.
 const segmentQuery = `select kind, case kind when 'next' then substring(description from 'nextXid (\d+)')
     when 'commit' then coalesce(substring(description from '^(\d+): '), xid::text) else xid::text end::int8,
   case when kind = 'commit' then substring(description from '^(?:\d+: )?([^;]*)')::timestamptz end,
-  case when kind in ('marker', 'note') then description else '' end, (end_lsn - '0/0')::int8
+  case when kind in ('marker', 'note') then description when kind = 'commit' and strpos(description, 'subxacts:') > 0 then 'nested' else '' end,
+  (end_lsn - '0/0')::int8
 from (select xid, start_lsn, end_lsn, description, row_number() over () as n, case
     when resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') then 'commit'
     when resource_manager = 'LogicalMessage' and starts_with(description, $4) then 'marker'
     when resource_manager = 'LogicalMessage' and starts_with(description, 'non-' || $4) then 'note'
-    when resource_manager = 'Standby' and record_type = 'RUNNING_XACTS' then 'next' else '' end as kind
+    when resource_manager = 'Standby' and record_type = 'RUNNING_XACTS' then 'next'
+    when xid = '0' or resource_manager in ('Standby', 'XLOG', 'Btree') or record_type in ('INPLACE', 'NEW_CID', 'INVALIDATION', 'VISIBLE')
+      or starts_with(record_type, 'PRUNE') then ''
+    when resource_manager = 'Storage' and record_type = 'TRUNCATE'
+      or resource_manager = 'Heap' and split_part(split_part(block_ref, '/', 3), ' ', 1) in ('2619', '2840', '3429', '3430') then 'upkeep'
+    else 'work' end as kind
   from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)) records
 where start_lsn < $3::text::pg_lsn and (kind <> '' or n = 1)
 order by start_lsn desc`
@@ -48,106 +56,41 @@ type commitList struct {
 	listed  map[control.Author]time.Time
 	callers map[control.Author]bool // whose earlier calls get no line
 	sought  map[uint32]time.Time    // the transactions whose markers may be still to come, with the time of their commit if any
-	unnamed map[uint32]time.Time    // and those that have none
+	upkeep  map[uint32]bool         // whether one of those has so far only stored statistics or shortened a file
+	unnamed map[uint32]time.Time    // those that have no marker
 	open    []control.Commit        // markers with no commit
-	reached time.Time               // the time of the earliest commit so far
-	until   time.Time               // zero before the proxy's last commit has been found
-	doubted bool                    // an unsigned marker has named the proxy
-	// unsigned is nil if only signed tokens count. Otherwise it gets the lines that come from the others.
-	unsigned map[control.Commit]bool
+	claims  claimBook
+	reached time.Time // the time of the earliest commit so far
 }
-
-// logEnd is where a walk starts.
-type logEnd struct {
-	at      control.LSN
-	segment uint64   // the size of one
-	running []uint32 // transactions, just before
-}
-
-func (l *commitList) isUnsigned(token string) bool { return l.Key != nil && !l.Key.Signed(token) }
 
 func (l *commitList) authorOf(token string) (control.Author, bool) {
 	author, known := control.AuthorOf(token)
-	if known && l.unsigned == nil && l.isUnsigned(token) {
-		l.doubted = l.doubted || author.Proxy == l.proxy
-		return control.Author{}, false
-	}
-	return author, known
+	return author, known && (l.Key == nil || l.Key.Signed(token))
 }
 
-// add appends a line that comes from that token.
-func (l *commitList) add(lines *[]control.Commit, line control.Commit, token string) {
-	if *lines = append(*lines, line); l.unsigned != nil && l.isUnsigned(token) {
-		l.unsigned[line] = true
-	}
-}
-
-func (l *commitList) pastSpan() bool { return l.reached.Before(l.until) }
+func (l *commitList) pastSpan() bool { return l.reached.Before(l.Since) }
 func (l *commitList) settled() bool  { return l.pastSpan() && len(l.sought) == 0 }
-
-// callPatience is how long the walk goes on after that, for calls that began earlier.
-const callPatience = 5 * time.Second
-
-// seeksCalls reports whether the span has a transaction that may be such a call's.
-func (l *commitList) seeksCalls() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(l.unnamed)), l.inSpan)
-}
-
-func (l *commitList) inSpan(at time.Time) bool {
-	return at.IsZero() || !at.Before(l.until) && !l.tooLate(at)
-}
 
 func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !at.Before(l.Before) }
 
 // LastCommits implements server.CommitLister.
 func (s *Services) LastCommits(ctx context.Context, request control.CommitsRequest) (control.Commits, error) {
-	var end logEnd
-	err := s.general.QueryRow(ctx, runningQuery).Scan(&end.segment, &end.running)
-	if err == nil {
-		end.at, err = s.Barrier(ctx)
-	}
-	if err != nil {
+	var segment uint64
+	var running []uint32
+	if err := s.general.QueryRow(ctx, runningQuery).Scan(&segment, &running); err != nil {
 		return control.Commits{}, err
 	}
-	signed := newCommitList(request)
-	commits, err := signed.walk(ctx, s, end)
-	if err != nil || !signed.doubted {
-		return commits, err
+	l := &commitList{
+		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), claims: newClaimBook(),
+		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{},
+		sought: map[uint32]time.Time{}, upkeep: map[uint32]bool{}, unnamed: map[uint32]time.Time{},
 	}
-	trusting := newCommitList(request)
-	trusting.unsigned = map[control.Commit]bool{}
-	all, err := trusting.walk(ctx, s, end)
-	if all.NoneSigned = len(commits.Last) == 0; all.NoneSigned {
-		return all, err
-	}
-	for _, line := range all.Last {
-		if trusting.unsigned[line] {
-			line.Time = line.Time.UTC()
-			commits.Unsigned = append(commits.Unsigned, line)
-		}
-	}
-	return commits, err
-}
-
-func newCommitList(request control.CommitsRequest) *commitList {
-	return &commitList{
-		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy),
-		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{}, sought: map[uint32]time.Time{}, unnamed: map[uint32]time.Time{},
-	}
-}
-
-func (l *commitList) walk(ctx context.Context, s *Services, start logEnd) (_ control.Commits, err error) {
-	end := start.at
-	for _, xid := range start.running {
+	for _, xid := range running {
 		l.sought[xid] = time.Time{}
 	}
-	for before, unsettled := end, time.Now(); err == nil && (!l.settled() || l.seeksCalls()); {
-		if !l.settled() {
-			unsettled = time.Now()
-		} else if l.CallsFrom = l.reached; time.Since(unsettled) > callPatience {
-			break
-		}
-		from := (before - 1) - (before-1)%control.LSN(start.segment)
+	end, err := s.Barrier(ctx)
+	for before := end; err == nil && !l.settled(); {
+		from := (before - 1) - (before-1)%control.LSN(segment)
 		if end, err = l.read(ctx, s, from, before, end); from == 0 || sqlState(err) == undefinedFile {
 			if err = nil; !l.settled() {
 				l.LogStart = l.reached
@@ -186,16 +129,23 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 			if l.reached = *at; !l.pastSpan() {
 				l.sought[xid] = *at
 			}
+			if description == "nested" { // its records have other xids
+				l.takeWork(xid, false)
+			}
+		case kind == "upkeep" || kind == "work":
+			l.takeWork(xid, kind == "upkeep")
 		case kind == "next":
 			l.settleFrom(xid)
 		case strings.Count(description, payloadDescription) != 1: // it has another prefix
 		case kind == "note":
 			l.takeNote(description)
 		case strings.HasPrefix(description, barrierDescription):
-			delete(l.sought, xid)
+			l.found(xid)
 		default:
 			token, top, _ := parseMarker(description) // whatever it cannot read has no author
-			l.takeMarker(token, top, false)
+			if _, namesCommit := control.NameOf(token); namesCommit {
+				l.takeMarker(token, top, false)
+			}
 		}
 		return nil
 	})
@@ -206,10 +156,26 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 func (l *commitList) settleFrom(next uint32) {
 	for xid, at := range l.sought {
 		if int32(xid-next) >= 0 {
-			l.unnamed[xid] = at
-			delete(l.sought, xid)
+			if !l.upkeep[xid] {
+				l.unnamed[xid] = at
+			}
+			l.found(xid)
 		}
 	}
+}
+
+// takeWork notes that a transaction has done what autovacuum does, or else something more.
+func (l *commitList) takeWork(xid uint32, isUpkeep bool) {
+	if _, sought := l.sought[xid]; sought {
+		soFar, worked := l.upkeep[xid]
+		l.upkeep[xid] = isUpkeep && (soFar || !worked)
+	}
+}
+
+// found ends the search for a transaction's marker.
+func (l *commitList) found(xid uint32) {
+	delete(l.sought, xid)
+	delete(l.upkeep, xid)
 }
 
 // takeNote takes a message that may name the client of work with no marker.
@@ -224,7 +190,7 @@ func (l *commitList) takeNote(description string) {
 	at := time.Unix(0, int64(seconds))
 	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !l.tooLate(at) {
 		l.callers[author] = true
-		l.add(&l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true}, token)
+		l.Last = append(l.Last, control.Commit{Address: author.Address, PID: author.PID, Time: at, Called: true})
 	}
 }
 
@@ -236,22 +202,20 @@ func (l *commitList) takeMarker(token, text string, prepared bool) {
 		return
 	}
 	at, sought := l.sought[uint32(top)]
-	delete(l.sought, uint32(top))
-	if !prepared && !sought && l.pastSpan() { // the client's earlier calls ended before the span
-		l.callers[author] = true
-	}
+	l.found(uint32(top))
+	l.claims.enter(uint32(top), token, author.Proxy == l.proxy)
 	later, listed := l.listed[author]
 	outdone := listed && (!prepared || !sought || !at.IsZero() && at.Before(later))
 	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
 	case author.Proxy != l.proxy || outdone || !sought && l.pastSpan() || l.tooLate(cmp.Or(at, l.reached)):
 	case at.IsZero():
-		l.add(&l.open, commit, token)
+		l.open = append(l.open, commit)
 	default:
-		if l.until.IsZero() && !prepared { // that may have been committed long after the proxy's end
-			l.until = at.Add(-l.Span)
+		if l.Since.IsZero() && !prepared { // that may have been committed long after the proxy's end
+			l.Since = at.Add(-l.Span)
 		}
 		l.listed[author] = at
-		l.add(&l.Last, commit, token)
+		l.Last = append(l.Last, commit)
 	}
 }
 
@@ -266,11 +230,16 @@ func (l *commitList) finish(ctx context.Context, s *Services) (control.Commits, 
 		}
 	}
 	maps.Copy(l.unnamed, l.sought)
-	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return !l.inSpan(at) })
-	if len(l.unnamed) == 0 {
-		l.Last = slices.DeleteFunc(l.Last, func(c control.Commit) bool { return c.Called && c.Time.Before(l.until) })
-	}
-	xids := slices.Sorted(maps.Keys(l.unnamed))
-	l.Unnamed, l.UnnamedXIDs = len(xids), xids[:min(len(xids), control.MostUnnamed)]
+	// One that still runs is not a lost proxy's, whose backends have been ended.
+	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return at.IsZero() || at.Before(l.Since) || l.tooLate(at) })
+	l.Last = slices.DeleteFunc(l.Last, func(c control.Commit) bool {
+		return c.Called && c.Time.Before(l.Since) || l.claims.disputed[uint32(c.XID)]
+	})
+	l.Unnamed, l.UnnamedXIDs, l.DisputedXIDs = len(l.unnamed), firstXIDs(l.unnamed), firstXIDs(l.claims.disputed)
 	return l.Commits, nil
+}
+
+func firstXIDs[V any](set map[uint32]V) []uint32 {
+	xids := slices.Sorted(maps.Keys(set))
+	return xids[:min(len(xids), control.MostUnnamed)]
 }

@@ -20,7 +20,7 @@ def steps(db):
         client.execute(sql)
     xid = int(value(db.server(), "SELECT xmin::text FROM t WHERE n = 2"))
     result = db.holdfast("commits", "proxy1", "--json")
-    need(result.returncode == 0, result.stderr)
+    need(result.stdout, result.stderr)
     listed = [line["xid"] for line in json.loads(result.stdout)["commits"] if line["pid"] == pid]
     assert xid in listed, f"the connection's last commit is {xid}, and holdfast commits gives {listed}"
 

@@ -45,7 +45,7 @@ def steps(db):
     client = db.connect()
     pid, xmin = value(client, "SELECT pg_backend_pid()"), value(client, "INSERT INTO t VALUES (1) RETURNING xmin::text")
     result = db.holdfast("commits", "proxy1", "--json")
-    need(result.returncode == 0, result.stderr)
+    need(result.stdout, result.stderr)
     ((xid, full),) = [(line["xid"], line.get("full_xid")) for line in json.loads(result.stdout)["commits"] if line["pid"] == pid]
     found = ask(client, f"SELECT count(*) FROM t WHERE xmin = '{xid}'")
     assert found == 1, f"the row's xmin is {xmin}, holdfast commits gives {xid}, and a search by that answers {found}"
