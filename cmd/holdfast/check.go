@@ -24,7 +24,8 @@ func init() {
 		usage:   "[--config FILE] [--offline]",
 		help: `
 Reads the file, and the secrets, certificates and rules that it names. Then asks each
-agent whether its server's settings uphold the promises. It changes nothing.
+agent whether its server's settings uphold the promises, and lists who is logged in to
+a server directly. It changes nothing.
 
 It exits with 1 if there is an error. Warnings alone exit with 0.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
@@ -187,6 +188,7 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 		return
 	}
 	for _, n := range status.Nodes {
+		c.directLogins(ctx, f, agents, status, n)
 		findings, err := agents.Audit(ctx, n.AgentAddr, max(f.Backends, status.Budget))
 		if err != nil {
 			c.fail(fmt.Errorf("%s cannot be checked: %w", n.Name, err))

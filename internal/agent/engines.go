@@ -24,6 +24,7 @@ func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, 
 	switch a.cfg.Engine {
 	case EnginePostgres:
 		opts.Carry = func(ctx context.Context, p engine.Proposal) error { return a.database.(*managed).carry(ctx, p) }
+		opts.ProxiesCert = a.identity.Proxies().PEM()
 		server, err := postgres.New(opts)
 		if err != nil {
 			return nil, nil, err

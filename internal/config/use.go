@@ -37,7 +37,7 @@ func (f *File) Control(logger *slog.Logger) control.ClientConfig {
 	}
 	return control.ClientConfig{
 		Agents: f.AgentAddrs(), Nodes: nodes, Secret: f.Secret.Reveal(), Credential: f.Proxy.Credential.Reveal(),
-		Name: f.Proxy.Name, Zone: f.Proxy.Zone, Routes: f.Routes, Logger: logger,
+		Name: f.Proxy.Name, Zone: f.Proxy.Zone, Routes: f.Routes, Badge: f.badge(), Logger: logger,
 	}
 }
 

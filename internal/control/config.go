@@ -12,6 +12,7 @@ type ClientConfig struct {
 	// Credential is a proxy's, and is used if there is no Secret.
 	Secret, Credential string
 	Name, Zone         string // of this proxy, for display
+	Badge              Badge  // of this proxy
 	Logger             *slog.Logger
 	// SeenDir is where a proxy notes the voters that it has seen. With none, they last as long as its process.
 	SeenDir string

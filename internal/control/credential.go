@@ -10,6 +10,7 @@ import (
 	"encoding/asn1"
 	"encoding/base64"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"hash/crc32"
 	"slices"
@@ -31,7 +32,7 @@ const proxyName = "holdfast proxy"
 
 // Credential is what a proxy has in place of the cluster's secret: a key of its own, and the cluster's
 // certificate by which it knows agents and servers. Its own certificate is self-signed, so
-// nothing that trusts the cluster's, as etcd and PostgreSQL do, trusts it.
+// etcd, which trusts the cluster's, does not trust it. Servers do, but it can sign no role's.
 type Credential struct {
 	Binding Binding
 
@@ -116,6 +117,11 @@ func (c *Credential) Salts() string { return string(derive(c.seed, "salts")) }
 // ServersTLS returns a new configuration that talks only to the cluster's servers, and presents nothing.
 func (c *Credential) ServersTLS() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: poolOf(c.cluster), ServerName: ServerName}
+}
+
+// PEM is the proxies' certificate.
+func (c *Credential) PEM() string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: c.cert.Leaf.Raw}))
 }
 
 // ClientTLS returns a new configuration that talks only to the cluster's agents, as a proxy.

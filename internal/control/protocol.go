@@ -90,6 +90,7 @@ type Report struct {
 	// Habit is the latest that a keeper has told it. Whichever agent is the next keeper begins with that.
 	Habit commitmode.Habit `json:",omitzero"`
 	Locks bool             `json:",omitempty"` // as in Usage
+	Badge Badge            `json:",omitempty"`
 	// Backends are those on the agent's own node. Nil means no change.
 	Backends *[]Backend `json:",omitempty"`
 

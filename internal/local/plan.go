@@ -77,6 +77,15 @@ func (c *Cluster) sharedConfig() (f *config.File, err error) {
 	return f, nil
 }
 
+// directRules let any role use the nodes' addresses in cluster.json. The first leaves the logins by certificate as they are.
+func (c *Cluster) directRules() []string {
+	from := "127.0.0.1/32"
+	if c.opts.Host != nil {
+		from = "samenet"
+	}
+	return []string{"hostssl all +holdfast_certificate all cert", "host all all " + from + " md5"}
+}
+
 // planNode writes the configuration of node n.
 func (c *Cluster) planNode(n int) (*member, error) {
 	node := c.node(n)
@@ -87,6 +96,9 @@ func (c *Cluster) planNode(n int) (*member, error) {
 	f, err := c.writeConfig(m.name, func(f *config.File) error {
 		a := &f.Agent
 		a.Name, a.Engine, a.PGBin = m.name, c.record.Engine, c.record.PGBin
+		if a.HBA == nil && a.Engine == "postgres" {
+			a.HBA = c.directRules()
+		}
 		a.SuperuserPassword = config.Secret(c.record.Password)
 		a.Dir = filepath.Join(c.opts.Dir, m.name)
 		if c.handle != nil {

@@ -3,6 +3,7 @@ package login
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"net/netip"
 	"regexp"
@@ -113,12 +114,7 @@ func ReadRules(path string, read func(path string) ([]byte, error)) (Rules, erro
 // proxy (local, hostgssenc, replication) and refuses what it cannot enforce.
 func ParseRules(text string) (Rules, error) {
 	var rules Rules
-	lines := strings.Split(strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n"), "\n")
-	for i := 0; i < len(lines); i++ {
-		number, line := i+1, lines[i]
-		for ; strings.HasSuffix(line, `\`) && i+1 < len(lines); i++ {
-			line = line[:len(line)-1] + lines[i+1]
-		}
+	for number, line := range ruleLines(text) {
 		fields, err := splitFields(line)
 		if err == nil && applies(fields) {
 			var rule Rule
@@ -133,6 +129,22 @@ func ParseRules(text string) (Rules, error) {
 		return nil, errors.New("there is no host, hostssl or hostnossl line, so nobody could log in")
 	}
 	return rules, nil
+}
+
+// ruleLines yields each line with its continuations, and its number.
+func ruleLines(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		lines := strings.Split(strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n"), "\n")
+		for i := 0; i < len(lines); i++ {
+			number, line := i+1, lines[i]
+			for ; strings.HasSuffix(line, `\`) && i+1 < len(lines); i++ {
+				line = line[:len(line)-1] + lines[i+1]
+			}
+			if !yield(number, line) {
+				return
+			}
+		}
+	}
 }
 
 func applies(fields [][]token) bool {

@@ -47,7 +47,15 @@ type socket struct {
 // Dial opens a connection that a Loop can adopt. The loop ends it if the
 // server's host stops acknowledging for 5 seconds.
 func Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: serverKeepAlive, Control: retransmit.Control}
+	return Source{}.Dial(ctx, network, addr)
+}
+
+// Source is where connections come from. The zero value leaves that to the system.
+type Source struct{ Addr net.Addr }
+
+// Dial is the package's Dial, from there.
+func (from Source) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: from.Addr, KeepAliveConfig: serverKeepAlive, Control: retransmit.Control}
 	c, err := dialer.DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err

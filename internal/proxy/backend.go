@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,19 +60,6 @@ func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Id
 		return nil, g, errors.Join(fmt.Errorf("inspecting a new backend: %w", err), server.Conn.Close())
 	}
 	return server.Conn, g, nil
-}
-
-// backendTLS returns nil if the connection is to be plain.
-func (p *Proxy) backendTLS(addr string) *tls.Config {
-	s := p.current.Load()
-	if s.backendTLS != nil {
-		return s.backendTLS
-	}
-	server, _ := netip.ParseAddrPort(addr) // a name counts as remote
-	if mode := s.file.Proxy.BackendTLS.Mode; mode == "cluster" || mode == "auto" && !server.Addr().IsLoopback() {
-		return p.credential.ServersTLS()
-	}
-	return nil
 }
 
 // question is a statement for a new backend, and what to do with each of its rows, which are binary.

@@ -13,6 +13,7 @@ import (
 	"holdfast/internal/login"
 	"holdfast/internal/netloop"
 	"holdfast/internal/relay"
+	"holdfast/internal/wait"
 	"holdfast/internal/wire"
 )
 
@@ -57,8 +58,11 @@ func (p *Proxy) logIn(ctx context.Context, node control.Node, who relay.Identity
 	}
 	var refusal error
 	if !w.outdated.Load() {
-		target := login.Target{Addr: node.SQLAddr, Dial: netloop.Dial, TLS: p.backendTLS(node.SQLAddr)}
+		target := p.target(node.SQLAddr)
 		server, err := login.Dial(ctx, target, who.User, who.Database, w.Credentials, settings)
+		if mayAwaitAdmission(target, err) && wait.Sleep(ctx, admissionTime) == nil {
+			server, err = login.Dial(ctx, target, who.User, who.Database, w.Credentials, settings)
+		}
 		if target.TLS != nil && login.MayWantCertificate(err) {
 			if server, err := p.logInByCertificate(ctx, node, who, settings); !errors.Is(err, login.ErrDoorShut) {
 				return server, err

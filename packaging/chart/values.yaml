@@ -24,6 +24,8 @@ agents:
   settings: {}
   # Who else may connect to the servers, as for a backup. Each entry is a peer of a NetworkPolicy.
   directFrom: []
+  # Lines for agent.hba. Without them the servers admit only the proxies, base backups and monitoring.
+  hba: []
   nodeSelector: {}
   tolerations: []
 

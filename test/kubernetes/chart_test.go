@@ -64,7 +64,7 @@ func TestTheChartWritesFilesThatLoad(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	files := map[string]string{"secret": strings.Repeat("s", 32), "password": "p", "proxy": "c"}
-	rendered := render(t, "--set", "agents.replicas=5", "--set-json",
+	rendered := render(t, "--set", "agents.replicas=5", "--set-json", `agents.hba=["host app \"a b\" all md5"]`, "--set-json",
 		`agents.settings={"a.b": "say \"<hi>\"", "temp_file_limit": 10000000, "jit": false, "random_page_cost": 1.1}`)
 	for _, object := range rendered {
 		for name, text := range object.Data {
@@ -84,6 +84,9 @@ func TestTheChartWritesFilesThatLoad(t *testing.T) {
 	testkit.Must(t, err)
 	if s := agents.Agent.ServerSettings(); len(agents.Nodes) != 5 || s["a.b"] != `say "<hi>"` || s["temp_file_limit"] != "10000000" || s["random_page_cost"] != "1.1" {
 		t.Errorf("the agents get %d nodes and %q", len(agents.Nodes), s)
+	}
+	if got := fmt.Sprint(agents.Agent.HBA); got != `[host app "a b" all md5]` {
+		t.Errorf("the agents get the rules %s", got)
 	}
 	proxies, err := config.Load(filepath.Join(dir, "proxy.toml"))
 	testkit.Must(t, err)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -329,7 +330,20 @@ func TestAChangedPasswordOutlivesAnUpgradeOfTheProxy(t *testing.T) {
 	testkit.Must(t, err)
 	own, _ := pem.Decode(certificates)
 	testkit.Must(t, os.WriteFile(value(t, owner, "show ssl_ca_file"), pem.EncodeToMemory(own), 0o600))
-	run(t, owner, "select pg_reload_conf()")
+	for _, reload := range []func(){
+		func() { run(t, owner, "select pg_reload_conf()") },
+		func() { testkit.Must(t, syscall.Kill(in.PrimaryNode(t).AgentPID, syscall.SIGUSR2)) },
+	} {
+		loaded := value(t, owner, "select pg_conf_load_time()")
+		reload()
+		testkit.Eventually(t, "the server to read its rules", func() error {
+			if value(t, owner, "select pg_conf_load_time()") == loaded {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+	}
+	in.Healthy(t)
 	in.upgradeFully(0)
 	if got := value(t, shop, "select session_user from pg_current_xact_id()"); got != "shop" {
 		t.Errorf("the session is now of %s", got)

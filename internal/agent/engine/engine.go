@@ -31,6 +31,7 @@ type Options struct {
 	Settings          map[string]string // the user's server settings
 	BinDir            string            // PostgreSQL's programs
 	RunAs             string            // the system user for PostgreSQL when the agent is root
+	ProxiesCert       string            // as PEM
 	HBA               []string          // lines that go before the generated pg_hba.conf rules
 	Adopt             bool              // take over a data directory that Holdfast did not create
 	ForReports        bool              // long queries may hold up its replay, and must not hold up the primary's vacuum

@@ -5,18 +5,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"strings"
-	"sync"
-	"time"
 
 	"holdfast/internal/control"
 )
-
-// reloadTime is ample for a server to read its rules and certificates again.
-const reloadTime = 200 * time.Millisecond
-
-// amending is held while those are brought up to date.
-var amending sync.Mutex
 
 // authority fails if the server would not trust it, or would trust another as much.
 func (s *Server) authority() (*control.Authority, error) {
@@ -26,11 +17,11 @@ func (s *Server) authority() (*control.Authority, error) {
 	return control.NewAuthority(s.opts.AgentPassword)
 }
 
-// certificates is the server's own, and then that of the authority. One file serves for both settings.
+// certificates is the server's own, and then those of the authority and the proxies. One file serves for both settings.
 func (s *Server) certificates() (string, error) {
 	own, err := os.ReadFile(s.opts.CertFile)
 	if authority, unusable := s.authority(); unusable == nil {
-		return string(own) + authority.PEM(), err
+		return string(own) + authority.PEM() + s.opts.ProxiesCert, err
 	}
 	return string(own), err
 }
@@ -58,25 +49,8 @@ func (s *Server) aroundRules(own []string) (lines []string) {
 	return append(append(lines, own...), "hostssl all +holdfast_certificate all cert")
 }
 
-// Authority returns the one that the server trusts. A server that has outlived an earlier release's agent is told of it now.
-func (s *Server) Authority() (*control.Authority, error) {
-	authority, err := s.authority()
-	if err != nil {
-		return nil, err
-	}
-	amending.Lock()
-	defer amending.Unlock()
-	path := s.serverPath("server.crt")
-	if has, _ := os.ReadFile(path); strings.Contains(string(has), authority.PEM()) {
-		return authority, nil
-	}
-	certificates, err := s.certificates()
-	if err == nil {
-		err = errors.Join(s.tools.writeQuickly(s.serverPath("pg_hba.conf"), s.hba()), s.tools.writeQuickly(path, certificates), s.reload())
-	}
-	time.Sleep(reloadTime)
-	return authority, err
-}
+// Authority returns the one that the server trusts.
+func (s *Server) Authority() (*control.Authority, error) { return s.authority() }
 
 // Door returns the server's address, and a dialler on whose connections it admits any role by the Authority's certificate.
 func (s *Server) Door() (addr string, dialer *net.Dialer, err error) {

@@ -63,6 +63,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 		Name: name, Dir: dir, DataDir: filepath.Join(dir, "data"), Listen: testkit.Addr(testkit.Ports(t, 1)),
 		AgentPassword: "agent-password", SuperuserPassword: "it's a \\ pass\nword", MaxConnections: 10,
 		Settings: map[string]string{"shared_buffers": "16MB"}, BinDir: testkit.PGBin(t, version), RunAs: "postgres",
+		HBA: []string{"host all all 127.0.0.1/32 md5"},
 		Record: func(context.Context) (cluster.Record, error) {
 			return cluster.Record{Epoch: 2, Claimed: 2, Members: make([]cluster.Member, 3)}, nil
 		},

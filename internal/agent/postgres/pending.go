@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -33,10 +32,6 @@ func (s *Server) Pending(ctx context.Context) (names []string, err error) {
 			names = append(names, name)
 		}
 	}
-	rules, unread := os.ReadFile(s.serverPath("pg_hba.conf"))
-	if _, forClients, _ := strings.Cut(s.hba(), agentRule); unread == nil && !strings.HasSuffix(string(rules), agentRule+forClients) {
-		names = append(names, "agent.hba")
-	}
 	slices.Sort(names)
-	return slices.Compact(names), cmp.Or(err, unread)
+	return slices.Compact(names), err
 }

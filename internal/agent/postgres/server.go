@@ -56,6 +56,7 @@ type Server struct {
 	lacksGate   atomic.Pointer[bool]
 	unwritten   atomic.Int64
 
+	entrance      entrance
 	archive       archiveKeeper
 	answerNames   []string // see checkCommandLine
 	sharing       settingsKeeper
@@ -112,6 +113,7 @@ func New(opts engine.Options) (*Server, error) {
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
 	}
+	s.readEntrance()
 	s.rescue = s.rescueConfigs()
 	s.ops.rescue, s.status.rescue = s.rescue, s.rescue
 	s.spares = make(chan *pgx.Conn, spareSessions)

@@ -218,17 +218,11 @@ func (s *Server) configure(ctx context.Context, r role) error {
 	files := map[string]string{
 		"postgresql.conf": "# Written by the agent at every start of the server.\n" + formatSettings(s.defaults()) +
 			s.usersInclude() + formatSettings(user) + "include 'role.conf'\ninclude '" + slotSettings + "'\n",
-		slotSettings:  s.firstSlotSettings(),
-		"pg_hba.conf": s.hba(),
-		restampFile:   restampScript,
+		slotSettings: s.firstSlotSettings(),
+		restampFile:  restampScript,
 	}
-	if s.hasTLS() {
-		key, keyErr := os.ReadFile(s.opts.KeyFile)
-		certificates, err := s.certificates()
-		if err := errors.Join(keyErr, err); err != nil {
-			return err
-		}
-		files["server.crt"], files["server.key"] = certificates, string(key)
+	if err := s.configureEntrance(); err != nil {
+		return err
 	}
 	for name, content := range files {
 		if err := s.tools.writeQuickly(s.serverPath(name), content); err != nil {
@@ -240,16 +234,6 @@ func (s *Server) configure(ctx context.Context, r role) error {
 		return err
 	}
 	return s.writeRole(r)
-}
-
-const agentRule = "host all,replication " + engine.AgentRole + " all scram-sha-256"
-
-func (s *Server) hba() string {
-	lines := append([]string{"# Written by the agent at every start of the server."}, s.rescueRules()...)
-	lines = append(lines, agentRule)
-	lines = append(lines, s.aroundRules(s.opts.HBA)...)
-	// md5 means SCRAM for every role that has a SCRAM verifier.
-	return strings.Join(append(lines, "local all all peer", "host all,replication all all md5", ""), "\n")
 }
 
 func (s *Server) serverArgs() []string {

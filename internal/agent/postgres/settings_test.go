@@ -74,8 +74,7 @@ func TestChangedFilesArePendingUntilARestartAppliesThem(t *testing.T) {
 		a.opts.Settings = map[string]string{"shared_buffers": "16MB", "archive_mode": "on", "max_worker_processes": "9"}
 		testkit.Must(t, a.Write(a.DataPath("postgresql.conf"), []byte("max_locks_per_transaction = 70\nmax_worker_processes = 12\ninclude 'more.conf'\n")))
 		testkit.Must(t, a.Write(a.DataPath("more.conf"), []byte("max_prepared_transactions = 3\n")))
-		a.opts.HBA = []string{"host all nobody all reject"}
-		wantPending("agent.hba archive_mode max_locks_per_transaction max_prepared_transactions max_worker_processes work_mem")
+		wantPending("archive_mode max_locks_per_transaction max_prepared_transactions max_worker_processes work_mem")
 
 		testkit.Must(t, errors.Join(a.Quit(a.ctx), a.Start(a.ctx)))
 		wantPending("")

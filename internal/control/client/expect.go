@@ -38,7 +38,7 @@ func (c *Client) Reconfigure(cfg control.ClientConfig) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.expected, c.cfg.Agents, c.warned = expected, cfg.Agents, ""
+	c.expected, c.cfg.Agents, c.cfg.Badge, c.warned = expected, cfg.Agents, cfg.Badge, ""
 	return nil
 }
 

@@ -146,7 +146,7 @@ func (l *link) nextReport() control.Report {
 	if l.toKeeper() {
 		c.share.peak = r.Wanted
 	}
-	r.Clock, r.Cancelled = time.Since(c.origin), l.cancelled
+	r.Clock, r.Cancelled, r.Badge = time.Since(c.origin), l.cancelled, c.cfg.Badge
 	if l.lacksBackends() {
 		local := []control.Backend{}
 		for _, b := range c.share.usage.Backends {

@@ -2,6 +2,7 @@ package pgservices
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"syscall"
 	"time"
@@ -23,6 +24,12 @@ type terminates struct {
 	looks     wait.Batcher[struct{}, map[string]time.Time]
 	mu        sync.Mutex
 	databases map[string]terminated
+	ended     map[process]time.Time // the backends that the agent has found alive and terminated, and when
+}
+
+type process struct {
+	pid     uint32
+	started int64
 }
 
 type terminated struct {
@@ -50,6 +57,7 @@ func (t *terminates) expect(b control.Backend, signals int) {
 func (t *terminates) note(counts map[string]int64, began time.Time) map[string]time.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	maps.DeleteFunc(t.ended, func(_ process, at time.Time) bool { return began.Sub(at) > time.Minute })
 	last := map[string]time.Time{}
 	for name := range t.databases {
 		if _, listed := counts[name]; !listed {
@@ -80,6 +88,23 @@ func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, er
 	return last, err
 }
 
+// Ended implements server.TerminateCounter.
+func (s *Services) Ended(b control.Backend) bool {
+	t := &s.terminates
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.ended[process{b.PID, b.Started}].IsZero()
+}
+
+func (t *terminates) noteEnded(b control.Backend) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended == nil {
+		t.ended = map[process]time.Time{}
+	}
+	t.ended[process{b.PID, b.Started}] = time.Now()
+}
+
 // followTerminates keeps an old one from passing for new.
 func (s *Services) followTerminates(ctx context.Context) {
 	for wait.Sleep(ctx, 5*time.Second) == nil {
@@ -106,6 +131,8 @@ func (s *Services) terminate(ctx context.Context, b control.Backend) (sent bool,
 	s.terminates.expect(b, 1)
 	if sent, err = s.signal(ctx, b, syscall.SIGTERM); !sent {
 		s.terminates.expect(b, -1)
+	} else {
+		s.terminates.noteEnded(b)
 	}
 	return sent, err
 }

@@ -31,6 +31,7 @@ const (
 // fleet is the proxies that are linked to this agent. On the primary it also keeps the budget.
 type fleet struct {
 	server *Server
+	door   *door
 	origin time.Time
 	due    chan struct{} // a tick is
 	polls  sync.Map      // what takes the answers to each open one, by ID
@@ -82,11 +83,13 @@ type member struct {
 func newFleet(s *Server, total int) *fleet {
 	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}}
 	f.cancelsMoved = sync.NewCond(&f.mu)
+	f.door = newDoor(f)
 	f.offerPolls()
 	return f
 }
 
 func (f *fleet) run(ctx context.Context) {
+	go f.door.run(ctx)
 	timer := time.NewTimer(planInterval)
 	defer timer.Stop()
 	rest := planInterval
@@ -259,12 +262,16 @@ func (f *fleet) serveLink(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { control.HangUp(conn) })
 
+	var badge control.Badge
 	for in, first := json.NewDecoder(conn), true; ; first = false {
 		var r control.Report
 		if in.Decode(&r) != nil {
 			return
 		}
-		f.hear(m, conn, r)
+		if f.hear(m, conn, r); first || r.Badge != badge {
+			badge = r.Badge
+			f.door.greet()
+		}
 		if first {
 			go f.sendUpdates(ctx, m, conn, wake)
 		}

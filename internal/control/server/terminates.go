@@ -11,6 +11,8 @@ import (
 type TerminateCounter interface {
 	// LastTerminates gives, by database, when a call last found that anybody but Fence had ended one more.
 	LastTerminates(ctx context.Context) (map[string]time.Time, error)
+	// Ended reports whether Fence has lately found that backend alive, and terminated it.
+	Ended(b control.Backend) bool
 }
 
 // mayBeTerminated follows the fence, by when the backend's end has been counted.
@@ -20,5 +22,5 @@ func (t *term) mayBeTerminated(ctx context.Context, d control.Doubt) bool {
 		return false
 	}
 	last, err := db.LastTerminates(ctx)
-	return err != nil || time.Since(last[d.Backend.Database]) < d.Unwatched
+	return !db.Ended(d.Backend) && (err != nil || time.Since(last[d.Backend.Database]) < d.Unwatched)
 }

@@ -70,6 +70,9 @@ backends = {{ int .Values.backends }}
 dir = "/var/lib/holdfast/node"
 listen_host = "0.0.0.0"
 superuser_password = "file:/run/holdfast/secret/password"
+{{- with .Values.agents.hba }}
+hba = {{ toJson . }}
+{{- end }}
 
 [agent.settings]
 {{- range $name, $value := .Values.agents.settings }}

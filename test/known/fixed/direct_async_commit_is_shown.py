@@ -1,12 +1,10 @@
-"""No client of a proxy is shown a commit that a failover then loses, whatever a direct connection sets (P7).
+"""No client of a proxy is shown a commit that a failover then loses, whatever another role sets (P7).
 
-Steps: stall replication. A direct connection turns synchronous_commit off, and inserts a row. A client of a proxy,
-inside a transaction, counts the rows. Fail over, and count again. With CONTROL=1 the setting is left alone.
-Expected: a row that was shown is still there.
-Today: the client sees the row, and it is lost.
+Steps: an ordinary role tries each server. Stall replication. Through a proxy, it turns synchronous_commit off and inserts a row. Another client,
+inside a transaction, counts the rows. Fail over, and count again.
+Expected: the servers refuse the role, and a row that was shown is still there.
+Versions: 15 and 18
 """
-
-import os
 
 from lib import ask, background, case, failed, need, within
 
@@ -15,9 +13,8 @@ COUNT = "SELECT count(*) FROM t"
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)")
-    writer, reader = db.server(), db.connect()
-    if not os.environ.get("CONTROL"):
-        writer.execute("SET synchronous_commit = off")
+    writer, reader = db.connect(proxy=1, **db.shut_out("writer")), db.connect()
+    ask(writer, "SET synchronous_commit = off")
     reader.execute("BEGIN")
     reader.execute(COUNT)
 
@@ -32,4 +29,4 @@ def steps(db):
     assert failed(shown) or shown <= kept, f"a client saw {shown} row, and {kept} survived the failover"
 
 
-case(steps)
+case(steps, hba=[])

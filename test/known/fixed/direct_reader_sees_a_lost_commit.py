@@ -1,21 +1,20 @@
-"""A direct reader of the primary is shown no commit that a failover then loses, as on a plain server with synchronous standbys.
+"""No reader of the primary is shown a commit that a failover then loses.
 
-Steps: clients of a proxy update one row until the commit mode is async. Stall replication. Another inserts a row, and a direct connection counts the rows.
-Freeze that client's proxy, fail over, and count again. With CONTROL=1 the reader connects through the other proxy.
-Expected: a row that was shown is still there.
-Today: the reader sees the row, and it is lost.
-Cause: in async it is the proxies that wait for the standbys (docs/commit-mode.md, Limits).
+Steps: an ordinary role tries each server. Clients of a proxy update one row until the commit mode is async. Stall replication. Another inserts a row,
+and that role counts the rows in a block, through the other proxy. Freeze the writer's proxy, fail over, and count again.
+Expected: the servers refuse the role, and a row that was shown is still there.
+Versions: 15 and 18
 """
 
-import os
 import threading
 
-from lib import ask, background, case, failed, need, within
+from lib import ask, background, begin_write, case, failed, need, within
 
 
 def steps(db):
     db.setup("CREATE TABLE t (n int)", "CREATE TABLE hot AS SELECT 0 AS n")
-    writer, reader = db.connect(), db.connect(proxy=1) if os.environ.get("CONTROL") else db.server()
+    writer, reader = db.connect(), db.connect(proxy=1, **db.shut_out("reader"))
+    begin_write(reader)
     proxy, enough = db.proxy_pids(), threading.Event()
 
     def update(session):
@@ -44,4 +43,4 @@ def steps(db):
     assert kept == 1, "the reader saw a row that the failover lost"
 
 
-case(steps)
+case(steps, hba=[])
