@@ -35,7 +35,9 @@ func (s *Session) reset() {
 		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
 	}
 
-	s.undoDiscard()
+	if s.undoDiscard(); w.journal.Told() { // the replay may not come as far
+		w.madeEarlier = w.madeEarlier.with(&w.delta)
+	}
 	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
 	w.cursor, w.attempt = w.checkpoint, attempt{}
 	w.basis.Restart()

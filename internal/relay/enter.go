@@ -79,7 +79,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	} else if s.backend.plans.admit(s, stmts, bind) {
 		s.runAheadOf(stmts, s.discardPlans)
 	}
-	if !s.take(s.checkSchemaRights(stmts, bind)) {
+	if !s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind)) {
 		return false
 	}
 	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {

@@ -22,7 +22,7 @@ var fates = []struct {
 	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed;
 		queuing: waits arrivals; arrivals: latest; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
 		attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws introspection lending restoration before ending marks displacement; txn: respite;
-		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text`, ""},
+		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text; txn: madeEarlier`, ""},
 
 	// Between transactions.
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard doom midRequest partlyDone", ""},
@@ -39,7 +39,7 @@ var fates = []struct {
 	{derived, "Session: floor", "the successor's ticket is later than any of its commits"},
 	{derived, "eagerSettings: Settings analyzer idleTimeout context planned storing aspects agreed schemas isolation; analysis: analyzer text query", "caches"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
-	{safelyLost, "Session: seqHome privateBackend pinnedAt codeRuns compilesAnew", "they speak of backends that are gone"},
+	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns compilesAnew", "they speak of backends that are gone"},
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
@@ -63,6 +63,7 @@ var fates = []struct {
 
 	// The transaction. A successor never replays one: it runs one again only if the client has seen none of it.
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
+	{summedUp, "madeNames: made mayMake; doubts: newList", "made mayMake"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
 	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled late", "doom doomIfCommitted made mayMake drawn"},
@@ -88,6 +89,7 @@ var fates = []struct {
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;
+		doubts: readsComputed;
 		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known unfinished within doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

@@ -45,9 +45,8 @@ type progress struct {
 	// silentAt is when the worker that sent the transaction last did anything. It is zero until that has died.
 	silentAt time.Time
 	drawn    []uint32 // sequences that it may have advanced
-	made     []string // custom settings that it has been the first to make
-	mayMake  []string // and those that it may have skipped
 	computed []string // the starts of names that it has computed
+	madeNames
 	times
 	transactionEnd
 }

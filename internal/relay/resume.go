@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"holdfast/internal/checkpoint"
@@ -291,16 +290,7 @@ func (s *Session) replyInherited(h *heir) {
 // keepInheritedNames is keepMade.
 func (s *Session) keepInheritedNames(h *heir) {
 	s.w.doubts.starts = h.computed // for keepComputed
-	for _, name := range slices.Concat(h.made, h.mayMake) {
-		switch {
-		case s.settings.Has(name):
-		case slices.Contains(h.made, name):
-			s.keepName(name)
-		case !s.w.commit.LeftNothing():
-			s.keepName(name)
-			s.unknown = append(s.unknown, name)
-		}
-	}
+	h.giveTo(s, !s.w.commit.LeftNothing() || s.w.live.block)
 }
 
 func (s *Session) restartInherited(h *heir) {

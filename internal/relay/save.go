@@ -285,12 +285,8 @@ func (s *Session) noteProgress(p *progress) {
 	p.ran, p.acted, p.unmarked, p.cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
 	p.sentWhole, p.computed, p.forgotDraws = w.sentWhole, w.doubts.starts, w.forgotDraws
 	s.noteTimes(&p.times)
-	for _, name := range w.delta.Made {
-		if fate := w.delta.Fate(name); fate == session.Proven || fate == session.Unnoted {
-			p.made = append(p.made, name)
-		} else if fate != session.Skipped {
-			p.mayMake = append(p.mayMake, name)
-		}
+	if p.madeNames = w.madeEarlier.with(&w.delta); w.doubts.newList != "" {
+		p.mayMake = append(p.mayMake, w.doubts.newList)
 	}
 	if p.drawn = w.delta.Advanced; len(w.drawn) > 0 {
 		p.drawn = append(w.drawn[:len(w.drawn):len(w.drawn)], p.drawn...)

@@ -75,6 +75,7 @@ type Session struct {
 	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
 	codeRuns       []uint32 // in order, the shapes and nodes for which it has heeded any reload
 	privateBackend *Backend // the last that it has made unfit for others
+	hiddenOn       *Backend // the one that has run all of its code that can make any setting, if one has
 	hasTempSchema  bool     // it may have made one
 
 	compilesAnew bool // its next transaction takes no function that another session has compiled

@@ -31,6 +31,8 @@ type doubts struct {
 
 	unnamed       settingsReach // beyond those that its statements name
 	unnamedUnread bool
+	readsComputed bool     // a statement reads a setting whose name it computes
+	newList       string   // the entry of askedSince, if this attempt has given it to the session
 	unlisted      []string // the session's settings that such a statement had reset by the commit
 	altered       []string // and those that it had changed, if only locally
 	unsettled     string   // one whose lasting value only the epilogue can tell, until that has
@@ -306,12 +308,13 @@ func (s *Session) keepMade() {
 			s.class.names.noteMissed(name, s.r.now)
 		case fate == session.Proven, fate == session.Unnoted, fate == session.Expected && read:
 			s.keepName(name)
-		case read || !w.commit.LeftNothing(): // one that was lost with its backend has left nothing at all
+		case read || !w.commit.LeftNothing() || w.live.block: // one that was lost with its backend has left nothing, unless its client has seen it run
 			s.keepName(name)
 			s.unknown = append(s.unknown, name)
 			s.class.names.noteMissed(name, s.r.now)
 		}
 	}
+	w.madeEarlier.giveTo(s, true)
 	if len(s.unknown) > 0 {
 		s.unknown = slices.DeleteFunc(s.unknown, func(name string) bool { return d.Fate(name) == session.Proven })
 	}

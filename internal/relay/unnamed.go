@@ -9,14 +9,12 @@ import (
 
 	"holdfast/internal/effects"
 	"holdfast/internal/probe"
-	"holdfast/internal/replay"
 	"holdfast/internal/session"
-	"holdfast/internal/wire"
 )
 
 // Some statements can change a setting that their analysis does not name: by C code of an unknown library, by free text in dynamic SQL, or through
 // an object that no catalog has. Their transaction asks for all that the server lists, and for the custom ones that anything
-// is known to read or change. If there can be more than those, the session's read of any other is refused.
+// is known to read or change. If there can be more than those, unmade.go sees to the reads of any other.
 
 // settingsReach is the custom settings that such a statement can make.
 type settingsReach uint8
@@ -24,26 +22,23 @@ type settingsReach uint8
 const (
 	noSettings    settingsReach = iota // it is no such statement
 	speltSettings                      // those that stored code or a client's text spells
-	usedSettings                       // others too, but most likely none that stored code will only later come to read
 	anySettings
 )
-
-// storedToo is in the list of askedSince if nothing has reached further than usedSettings.
-const storedToo = "stored"
 
 var sqlAssigned = session.Own(probe.Assigned, oidText)
 
 // askedSince begins the entry of Session.unknown that lists, between spaces, what has been asked for since its first such statement.
 const askedSince = "?" + followed
 
-// unnamedTriggers is what such triggers may have left on a backend. A scrub empties a custom setting, but the backend keeps its name.
+// unnamedTriggers is what the statements that reach anySettings may have left on a backend. A scrub empties a custom setting, but the backend keeps its name.
 type unnamedTriggers struct {
-	by     choice   // who has fired them
+	by     choice   // who has run them
 	unread *Session // who has since the backend last answered
 	asked  []string // in order, the names that are known to have been made or not
 	asking []string
 
 	attached settingsReach // of its session's statements, by objects that are temporary or not committed
+	reads    []string      // the settings that the text of those objects reads
 }
 
 func (t *unnamedTriggers) fire(s *Session) {
@@ -53,14 +48,21 @@ func (t *unnamedTriggers) fire(s *Session) {
 	t.unread = s
 }
 
-// mayShow reports whether a read could find a setting that another session's trigger has made.
-func (t *unnamedTriggers) mayShow(s *Session, get effects.Setting, name string) bool {
-	if get.Lenient || t.by.isFreeFor(s) {
-		return false
-	}
+// accountsFor reports whether the backend is known to have a name, or to lack it, whatever other sessions have run there.
+func (t *unnamedTriggers) accountsFor(name string, s *Session) bool {
 	_, asked := slices.BinarySearch(t.asked, name)
-	_, configured := s.class.db.config.values[name]
-	return get.Computed || isCustom(name) && (!asked || t.unread != nil && t.unread != s) && !configured && s.lacks(name)
+	return asked && (t.unread == nil || t.unread == s)
+}
+
+// getsOf returns a statement's reads of settings, with those of such objects if it may meet one.
+func (t *unnamedTriggers) getsOf(st *effects.Statement, w *work) []effects.Setting {
+	gets := slices.Clip(st.Gets)
+	if t.attached != noSettings && t.reads != nil && st.Flags&effects.Defines != effects.Defines && (st.Unseen || w.query != nil && w.query.DependsOn(&w.schema.changes)) {
+		for _, name := range t.reads {
+			gets = append(gets, effects.Setting{Name: name, Lenient: true})
+		}
+	}
+	return gets
 }
 
 // askedNames returns that list, if there is one.
@@ -73,49 +75,86 @@ func (s *Session) askedNames() (names []string, has bool) {
 	return nil, false
 }
 
+// addAsked adds to it a name that the session has proved not to have made.
+func (s *Session) addAsked(name string) {
+	if asked, has := s.askedNames(); has && !slices.Contains(asked, name) && mayAskFor(name) {
+		s.unknown[slices.IndexFunc(s.unknown, isAskedList)] += " " + name
+	}
+}
+
+func isAskedList(entry string) bool { return strings.HasPrefix(entry, askedSince) }
+
+func mayAskFor(name string) bool {
+	return isCustom(name) && effects.IsASCII(name) && !strings.ContainsAny(name, " \x00"+anyRest)
+}
+
 // noteUnnamed follows a statement that is being executed.
 func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	k, t, a, reach := &s.w.doubts, &s.backend.plans.triggers, s.class.db.analyzer, noSettings
 	if a.Builtin() {
 		return
 	}
+	text := &s.w.holdings.text
 	if !isBare(st) && s.unseen(st) {
 		reach = t.attached
 	}
 	s.noteUncataloguedCode(st)
 	if st.Traits&effects.AttachesCode != 0 {
-		_, more := a.StoredSets()
-		if t.attached = max(t.attached, speltSettings); s.noteSpelt(s.w.running()) || more {
-			t.attached = usedSettings
-		}
+		s.noteAttached()
 		if st.RunsCode {
 			reach = t.attached
 		}
 	}
 	if st.Splices {
-		more := s.noteSpelt(s.w.running()) || s.hidesText(st, bind)
+		hidden := s.hidesText(st, bind)
+		more := s.noteSpelt(s.w.running()) || hidden
 		for value := range boundValues(bind) {
 			more = s.noteSpelt(value) || more
 		}
 		if reach = max(reach, speltSettings); more {
-			reach, s.w.holdings.text.unasked = usedSettings, true
+			reach, text.unasked = anySettings, true
 		}
 	}
 	if s.w.exposed != nil && (st.Splices || st.Fetches || s.w.firesText(st)) {
 		s.backend.doubtStatements()
 	}
-	if text := &s.w.holdings.text; text.ran && st.Fetches {
+	if text.ran && st.Fetches {
 		text.unasked = true
 	}
-	if st.Traits&effects.RunsStableC != 0 {
-		reach = max(reach, speltSettings)
-	}
-	if st.Traits&effects.SetsUnnamed != 0 {
-		t.fire(s)
+	if st.Traits&(effects.RunsStableC|effects.SetsUnnamed) != 0 {
 		reach = anySettings
+	}
+	_, earlier := s.askedNames()
+	if reach == anySettings {
+		if t.fire(s); !earlier {
+			s.hiddenOn = s.backend
+		} else if s.hiddenOn != s.backend {
+			s.hiddenOn = nil
+		}
 	}
 	if reach != noSettings {
 		k.unnamed, k.unnamedUnread = max(k.unnamed, reach), true
+	}
+	// A transaction that does both would be refused the next time, so its session keeps the backend.
+	k.readsComputed = k.readsComputed || !st.Splices && slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Computed })
+	if k.readsComputed && k.unnamed == anySettings && !earlier && s.hasRoomToPin() {
+		s.w.opaque = true
+	}
+}
+
+// noteAttached follows DDL through whose object a later statement may run code.
+func (s *Session) noteAttached() {
+	t, text := &s.backend.plans.triggers, s.w.running()
+	if t.attached == noSettings {
+		t.reads = nil
+	}
+	_, more := s.class.db.analyzer.StoredSets()
+	if t.attached = max(t.attached, speltSettings); s.noteSpelt(text) || more {
+		t.attached = anySettings
+	}
+	for _, name := range effects.SettingsReadIn(string(text[:min(len(text), longestSpelt)])) {
+		s.class.db.noteUsedName(name)
+		t.reads = sortedUnion(t.reads, []string{name})
 	}
 }
 
@@ -137,7 +176,7 @@ func (s *Session) noteUncataloguedCode(st *effects.Statement) {
 // mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.
 func (s *Session) mayBeChangedToo(name string) bool {
 	k := &s.w.doubts
-	return k.unnamed >= usedSettings || s.backend.plans.triggers.attached != noSettings &&
+	return k.unnamed == anySettings || s.backend.plans.triggers.attached != noSettings &&
 		(s.class.db.analyzer.SpellsChange(name) || k.spelt.Has(name) && s.w.delta.Masked(name))
 }
 
@@ -174,25 +213,15 @@ func (s *Session) readUnnamed(role role) {
 		names = append(names, name)
 	}
 	names = slices.DeleteFunc(sortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), append(changed, read...)), func(name string) bool {
-		return !isCustom(name) || !effects.IsASCII(name) || strings.ContainsAny(name, " \x00"+anyRest) || db.analyzer.OfModule(name)
+		return !mayAskFor(name) || db.analyzer.OfModule(name)
 	})
 	list := strings.Join(names, " ")
 	s.backend.plans.triggers.asking = names
-	s.noteAsked(list)
-	s.run(sqlAssigned, role, []byte(strings.TrimSpace(list+" "+strings.Join(identity[:], " ")))).reads = assignedSettings
-}
-
-// noteAsked keeps the list of askedSince.
-func (s *Session) noteAsked(list string) {
-	reach := s.w.doubts.unnamed
-	switch i := slices.IndexFunc(s.unknown, func(entry string) bool { return strings.HasPrefix(entry, askedSince) }); {
-	case i >= 0 && reach == anySettings:
-		s.unknown[i] = strings.TrimSuffix(s.unknown[i], " "+storedToo)
-	case i < 0 && reach == anySettings:
-		s.unknown = append(s.unknown, askedSince+list)
-	case i < 0 && reach == usedSettings:
-		s.unknown = append(s.unknown, askedSince+list+" "+storedToo)
+	if w.doubts.unnamed == anySettings && !w.opaque && !slices.ContainsFunc(s.unknown, isAskedList) {
+		w.doubts.newList = askedSince + list
+		s.unknown = append(s.unknown, w.doubts.newList)
 	}
+	s.run(sqlAssigned, role, []byte(strings.TrimSpace(list+" "+strings.Join(identity[:], " ")))).reads = assignedSettings
 }
 
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
@@ -204,12 +233,17 @@ func (s *Session) gotUnnamed(role role, list []byte) {
 			k.unsettled = c.Name
 		}
 	}
-	if t := &b.plans.triggers; role == epilogue && k.unnamed == anySettings {
+	t := &b.plans.triggers
+	earlier := t.asked
+	if role == epilogue && k.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
 	}
 	for entry := range strings.FieldsSeq(string(list)) {
 		shown := parseShown(entry)
 		name := shown.name
+		if _, asked := slices.BinarySearch(earlier, name); shown.value == "" && earlier != nil && !asked {
+			b.define(name) // a scrub has emptied what earlier code made
+		}
 		switch listed[name] = true; {
 		case d.Has(session.Assigned, name):
 		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != epilogue && d.Has(session.Localized, name),
@@ -294,57 +328,4 @@ func (s *Session) wasGiven(shown shownSetting) bool {
 func fromHex(text string) string {
 	decoded, _ := hex.DecodeString(text) // the server has encoded it
 	return string(decoded)
-}
-
-// checkUnnamed refuses the read of a setting that such a statement may have made, on a backend that the session has left.
-func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
-	db := s.class.db
-	for i := range stmts {
-		for _, get := range stmts[i].Gets {
-			name, _ := s.settingName(get, bind)
-			named := !get.Computed && isCustom(name)
-			if named {
-				db.noteUsedName(name)
-			}
-			if s.backend.plans.triggers.mayShow(s, get, name) && stmts[i].Kind != effects.Prepare && !setsSurely(stmts[:i], name) {
-				return s.needsFreshBackend(errTriggerOfAnother)
-			}
-			if !named {
-				continue
-			}
-			_, configured := db.config.values[name]
-			if s.neverAsked(name) && !configured && s.lacks(name) && !setsSurely(stmts[:i], name) && !s.beginsBySetting(stmts, i, bind, name) {
-				return refuseWith(errSetByTrigger(name))
-			}
-		}
-	}
-	return step{}
-}
-
-// beginsBySetting reports whether a statement gives the setting a value before it reads it.
-func (s *Session) beginsBySetting(stmts []effects.Statement, i int, bind []byte, name string) bool {
-	switch c := &s.w.script; {
-	case !slices.ContainsFunc(stmts[i].Sets, func(set effects.Setting) bool { return set.Name == name }):
-		return false
-	case bind != nil: // a Parse reads nothing
-		return len(bind) == 0 || s.w.executing != nil && effects.BeginsBySetting(boundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
-	default:
-		return c.active && c.sets == nil && c.next+i < len(c.query.Statements) && &stmts[i] == &c.query.Statements[c.next+i] &&
-			effects.BeginsBySetting(s.statementText(c.next+i), name, s.told.Lexing)
-	}
-}
-
-func (s *Session) neverAsked(name string) bool {
-	asked, has := s.askedNames()
-	stored, _ := s.class.db.analyzer.StoredReads()
-	return has && !slices.Contains(asked, name) && (!slices.Contains(asked, storedToo) || !slices.Contains(stored, name) && !slices.Contains(s.class.db.analyzer.StoredGets(), name))
-}
-
-var errTriggerOfAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "cannot tell whether a setting is unset or empty")),
-	"Another session has fired a C trigger of an unknown extension, on the server connection to which the transaction is tied.", "Run the transaction again, or connect again.")
-
-func errSetByTrigger(name string) *wire.Error {
-	return explained(newError(codeNotRunnable, `cannot tell whether an earlier statement has made the setting "%s"`, name),
-		"The session has run code that can make any setting, such as dynamic SQL or a C trigger, before anything was known to read that setting.",
-		"SET or RESET it, or connect again.")
 }

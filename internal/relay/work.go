@@ -116,11 +116,12 @@ type txn struct {
 	loginDenials uint8 // see metAnothersSetting
 
 	// What the client knew when the backend was lost.
-	live      cursor
-	known     []session.Change
-	owed      bool     // it awaits a reply to something that was sent
-	recovered bool     // it has outlived a backend
-	drawn     []uint32 // sequences that earlier attempts advanced
+	live        cursor
+	known       []session.Change
+	owed        bool      // it awaits a reply to something that was sent
+	madeEarlier madeNames // by earlier attempts, of which it has seen replies
+	recovered   bool      // it has outlived a backend
+	drawn       []uint32  // sequences that earlier attempts advanced
 }
 
 // attempt is what holds for one run of a transaction on one backend.

@@ -2,8 +2,8 @@
 
 Steps: a function runs a SET that it finds in a row. Only afterwards is the setting's first reader created. The session calls that.
 Expected: the value, as directly.
-Today: NULL or ''.
-Cause: no SQL lists custom settings, and a name that stored code has come to read is let through (neverAsked in relay/unnamed.go).
+Before: NULL or ''.
+Versions: 15 and 18
 """
 
 import time
