@@ -156,6 +156,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	go a.followRecord(life, fail)
 	go a.pollStatus(ctx)
 	go a.rehearse(ctx)
+	go a.tendStreamedArchive(ctx)
 
 	a.log.Info("the agent has started", "node", a.cfg.Name, "engine", a.cfg.Engine, "data_dir", a.cfg.DataDir)
 	var logging sync.WaitGroup

@@ -61,6 +61,7 @@ type Config struct {
 
 	Engine            string // default EnginePostgres
 	PGBin             string // PostgreSQL's programs; default: the newest installed
+	HistoryCommand    string // stores a history file beside the log that pg_receivewal streams
 	RunAs             string // system user for PostgreSQL under root; default "postgres"
 	SuperuserPassword string // given to role postgres when the database is created
 	Backends          int    // the fleet's connection budget; default 100

@@ -21,6 +21,7 @@ type managed struct {
 	*pgservices.Services
 	server    *postgres.Server
 	published *published
+	streamed  streamedArchive
 	reloaded  atomic.Int64 // of the latest Positions
 }
 
@@ -80,7 +81,7 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 		findings = slices.DeleteFunc(findings, func(f control.Finding) bool { return strings.HasPrefix(f.Text, "max_standby_streaming_delay ") })
 	}
 	silenced, failure := m.server.Silenced(ctx)
-	for _, fault := range append(m.server.Faults(), silenced...) {
+	for _, fault := range slices.Concat(m.server.Faults(), silenced, m.streamed.faults()) {
 		findings = append(findings, control.Finding{Severe: true, Text: fault})
 	}
 	pending, unread := m.server.Pending(ctx)

@@ -81,6 +81,8 @@ type Agent struct {
 	SuperuserPassword Secret `toml:"superuser_password,omitempty"`
 	// HBA is lines that go before the generated ones in the server's pg_hba.conf.
 	HBA []string `toml:"hba,omitempty"`
+	// HistoryCommand is given each history file, as archive_command is, for an archive that pg_receivewal fills.
+	HistoryCommand string `toml:"history_command,omitempty"`
 	// Adopt takes over the existing, stopped primary in DataDir.
 	Adopt bool `toml:"adopt,omitempty"`
 	// FailureTimeout is how long a primary may be silent before it is replaced.

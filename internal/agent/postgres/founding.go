@@ -150,16 +150,20 @@ func (s *Server) openPrivateArchive(ctx context.Context) (*archiveAccess, []stri
 
 // run reports whether a command has succeeded for a file of that name. A status above 125 is no answer, as for the server.
 func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, error) {
-	path := filepath.Join(filepath.Base(a.dir), name)
-	cmd := a.tools.command(ctx, "postgres")
-	cmd.Path, cmd.Dir = "/bin/sh", a.opts.DataDir
-	cmd.Args = []string{"sh", "-c", strings.NewReplacer("%%", "%", "%p", path, "%f", name, "%r", noSegment).Replace(command)}
-	_, err := engine.Output(cmd)
+	_, err := engine.Output(a.archiveCommand(ctx, command, filepath.Join(filepath.Base(a.dir), name)))
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 && exit.ExitCode() <= 125 {
 		a.opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// archiveCommand takes the path of a file within the data directory.
+func (s *Server) archiveCommand(ctx context.Context, command, path string) *exec.Cmd {
+	cmd := s.tools.command(ctx, "postgres")
+	cmd.Path, cmd.Dir = "/bin/sh", s.opts.DataDir
+	cmd.Args = []string{"sh", "-c", strings.NewReplacer("%%", "%", "%p", path, "%f", filepath.Base(path), "%r", noSegment).Replace(command)}
+	return cmd
 }
 
 // offer takes no content for a file that does not exist.

@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"holdfast/internal/agent/engine"
+)
+
+// StoreHistories gives a command the history files of the cluster's timelines after one and up to the epoch, as the server would give them to archive_command.
+// It returns the last that has been taken. They go upwards and stop at a refusal, so a restore fails at a placeholder, and never ends before one in silence.
+func (s *Server) StoreHistories(ctx context.Context, command string, after, epoch uint64) (uint64, error) {
+	history, err := s.readHistory(epoch)
+	if err != nil {
+		return after, err
+	}
+	for timeline := max(after, lastForeign(history)) + 1; timeline <= epoch; timeline++ {
+		name := filepath.Base(s.historyPath(timeline))
+		text, err := os.ReadFile(s.historyPath(timeline))
+		if err == nil && !bytes.HasSuffix(text, []byte(format1Reason)) {
+			_, err = engine.Output(s.archiveCommand(ctx, command, filepath.Join("pg_wal", name)))
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return timeline - 1, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return epoch, nil
+}
