@@ -132,6 +132,7 @@ func (c *checker) patroni(f *File) {
 	c.require(mode != "auto" && mode != "cluster", "proxy.backend_tls.mode",
 		`must be "verify-full", "require" or "disable" under Patroni, whose servers lack the cluster's certificate`)
 	c.require(len(f.Agent.Settings) == 0, "agent.settings", "has no effect under Patroni; use patronictl edit-config")
+	c.require(f.Agent.HistoryCommand == "", "agent.history_command", "has no effect under Patroni, which skips no timeline")
 	c.require(len(f.Agent.HBA) == 0, "agent.hba", "has no effect under Patroni; use patronictl edit-config")
 }
 

@@ -201,6 +201,8 @@ type Role struct {
 	DatabaseExists bool
 	CanConnect     bool
 	Iterations     int `json:",omitempty"` // the server's for a new SCRAM verifier, if it has that setting
+	// Warnings is nil if the password calls for none.
+	Warnings *PasswordWarnings `json:",omitempty"`
 	// Limits are zero for a superuser.
 	Limits ConnectionLimits `json:",omitzero"`
 	// Profile changes when the defaults of the role or the database change, when either is dropped

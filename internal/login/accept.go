@@ -236,6 +236,7 @@ func (l *attempt) run() error {
 		return err
 	}
 	l.client.Settings = append(settings, l.client.Settings...)
+	l.warnOfPassword(rule)
 	return l.flush()
 }
 

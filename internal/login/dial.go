@@ -137,7 +137,7 @@ func (d *dialling) logIn(params []Setting) error {
 		case wire.BackendKeyData:
 			d.PID = uint32(r.Int32())
 		case wire.NoticeResponse:
-			if len(d.Notices) < maxNotices {
+			if len(d.Notices) < maxNotices && string(wire.Field(msg, 'R')) != passwordWarner {
 				d.Notices = append(d.Notices, msg...)
 			}
 		case wire.ReadyForQuery:

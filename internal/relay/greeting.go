@@ -53,6 +53,7 @@ func (s *Session) greet() {
 		s.client.Announce(s.backend.login.notices)
 		s.backend.login.notices = nil
 	} else {
+		c.logins.warnings.tell(s)
 		s.release()
 	}
 	s.endJournal()

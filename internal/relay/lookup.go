@@ -31,6 +31,7 @@ type classLogins struct {
 	asking   bool             // a routine lookup is under way
 	known    route.Ticket     // taken after latest was read
 	at       control.Position // the answer to it
+	warnings loginWarnings    // of the newest backend
 }
 
 // backendLogin is how a backend logged in.
@@ -187,6 +188,8 @@ func (b *Backend) prove(g *Greeting) {
 	}
 	if c.private != nil {
 		b.login.notices = g.Notices
+	} else {
+		c.logins.warnings = warningsIn(g.Notices, b.login.before.Version)
 	}
 	if b.login.proven {
 		return

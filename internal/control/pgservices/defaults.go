@@ -48,6 +48,7 @@ func readServerSettings(ctx context.Context, conn *pgx.Conn) (serverSettings, er
 type found struct {
 	control.Role
 	assignments []string // name=value, with the one that counts last
+	life        *int64   // see passwordLife
 	encoding    string   // of the database
 	isolation   string   // the server's, unless it is read committed
 }
@@ -87,6 +88,7 @@ func (all serverSettings) complete(f *found) control.Role {
 	if value := all["scram_iterations"].value; value != nil {
 		role.Iterations, _ = strconv.Atoi(*value) // digits
 	}
+	role.Warnings = all.passwordWarnings(f, values)
 	// The module login_hook is a login trigger for servers that have none.
 	libraries, has := values["session_preload_libraries"]
 	if server := all["session_preload_libraries"].value; !has && server != nil {

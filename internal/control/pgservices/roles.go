@@ -20,7 +20,7 @@ import (
 // A default that is set and reset leaves no row, so the last column hashes the
 // LSNs of the catalog's pages. Vacuum may cut those off the table, but not off the index.
 const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit <> 0 or r.rolsuper)) is true,  r.rolsuper is true,
-  (r.rolvaliduntil < now()) is true, coalesce(r.rolpassword, ''),
+  (r.rolvaliduntil < now()) is true, ` + passwordLife + `, coalesce(r.rolpassword, ''),
   array(with recursive above(oid) as (
       select r.oid union select m.roleid from pg_auth_members m join above on m.member = above.oid)
     select rolname::text from above join pg_authid using (oid)),
@@ -132,7 +132,7 @@ func (reader *roleReader) readRoles(ctx context.Context, conn *pgx.Conn, logins 
 	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (r found, err error) {
 		o := &r.Outset
 		o.Edits.Before = reader.edits
-		err = row.Scan(&r.Exists, &r.CanLogin, &r.Superuser, &r.Expired, &r.Password, &r.MemberOf, &r.DatabaseExists, &r.CanConnect, &r.Limits.Role, &r.Limits.Database,
+		err = row.Scan(&r.Exists, &r.CanLogin, &r.Superuser, &r.Expired, &r.life, &r.Password, &r.MemberOf, &r.DatabaseExists, &r.CanConnect, &r.Limits.Role, &r.Limits.Database,
 			&o.RoleOID, &o.DatabaseOID, &o.Renamed, &o.LoginTrigger, &o.Version, &r.encoding, &r.assignments, &o.Rows,
 			&r.isolation, &loaded, &o.Edits.After)
 		return r, err
