@@ -228,7 +228,7 @@ Judged by a reviewer of the tests, a model.
 
 | Change | Verdict | Why |
 |---|---|---|
-| 8425c1f: the subscriber in `test/streams` finishes its first synchronization before any fault, again | As strict on the answers; less is tested | No check, limit or load changed. The old form was wrong: a crash at the drop of the table's slot strands the table with any publisher. But its unforced timing found both bugs of that synchronization. Their cases force only those two moments, so no test lets a fault fall elsewhere in it |
+| 8425c1f: the subscriber in `test/streams` finishes its first synchronization before any fault, again | As strict on the answers; less is tested | No check, limit or load changed. The old form was wrong: a crash at the drop of the table's slot strands the table with any publisher. But its unforced timing found both bugs of that synchronization. Their cases force only those two moments, so no test let a fault fall elsewhere in it. Since restored, with a test that aims each fault there |
 
 ## The fixes to the analysis and to commits
 

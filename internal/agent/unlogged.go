@@ -85,7 +85,7 @@ func (c *unloggedCargo) makeLogged(ctx context.Context, busy bool) (err error) {
 	case c.anyway:
 		c.left, err = err, nil
 	case err != nil && ctx.Err() != nil:
-		err = withRemedy(fmt.Errorf("%w within %s: %w", pgservices.ErrUnloggedData, patience, err))
+		err = withRemedy(fmt.Errorf("%w: their rewrite takes over %s", pgservices.ErrUnloggedData, patience))
 	case err != nil:
 		err = withRemedy(err)
 	}

@@ -18,4 +18,4 @@ A standby that has lacked some slot for 5 s is not waited for. That time is now 
 **Limits.** The worker drops its slot before it commits, so a connection that breaks between the drop and its answer strands the table. That is so with any publisher, which cannot learn whether its answer arrived.
 A subscriber that connects straight to a server is not held. A crash just after the drop can bring the slot back.
 
-**Test.** The case left the table in state `f` before the fix. The tests in `test/streams` count slots, so their subscriber now finishes its first synchronization before the first fault.
+**Test.** The case left the table in state `f` before the fix. The tests in `test/streams` count only the lasting slots, so a fault may fall in a first synchronization. `TestFaultsFallInFirstSynchronizations` has eight tables under way at each fault.

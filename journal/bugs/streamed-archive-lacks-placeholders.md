@@ -1,6 +1,6 @@
 # A restore from the files of `pg_receivewal` ends at a skipped epoch
 
-Status: open
+Status: fixed
 Cases: `streamed_archive_ends_at_a_skipped_epoch`
 
 **Found by** the tester of the operator's tools, a model.
@@ -11,3 +11,5 @@ Cases: `streamed_archive_ends_at_a_skipped_epoch`
 `pg_receivewal` fetches only the history files of the timelines that it streams. The manual describes only `archive_command` and `archive_library`, which are not affected.
 
 Nothing is lost while the files are kept: the restore is whole once the primary's `pg_wal/*.history` are among them.
+
+**Fix.** [`agent.history_command`, or no such stream](../streamed-archive.md).
