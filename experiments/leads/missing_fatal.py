@@ -92,7 +92,14 @@ def steps(db):
         if turn % 2:  # the first proxy also stands still for part of the failover
             pause = random.random() * 4
             starved = background(lambda: (time.sleep(random.random() / 2), send_signal(signal.SIGSTOP, workers), time.sleep(pause), send_signal(signal.SIGCONT, workers)))
-        db.fail_over()
+        if turn % 3 == 2:  # its host falls silent
+            pids, epoch = db.node_pids(db.primary()), db.status()["epoch"]
+            db.freeze(pids)
+            time.sleep(8)
+            db.thaw(pids)
+            wait_for(lambda: db.status().get("epoch", 0) > epoch, "there was no failover")
+        else:
+            db.fail_over()
         starved.result()
         deadline[0] = time.monotonic() + 15
         for (state, habit, _, _), watcher in zip(sessions, watchers):
