@@ -323,6 +323,8 @@ func (s *Session) timedOut() {
 		s.fail(errNoBackend) // a primary came in time, but its queue was too long
 	case w.wait == forSafe && s.r.serving() && w.waits.request == w.began && w.waits.queued >= s.r.holdLimit():
 		s.fail(errNoBackend) // a queue has left it only a moment for the quorum
+	case w.wait == forPrimary && s.r.serving() && w.awaitsExposure():
+		s.fail(errNoTurn)
 	case !w.started && !w.recovered:
 		s.fail(w.waits.refusal())
 	default:
