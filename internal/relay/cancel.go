@@ -26,7 +26,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if w := s.w; w != nil && w.began != 0 && !w.skip && (s.midRequest || w.recovered || w.wait == forVerdict) {
+	if w := s.w; w != nil && w.began != 0 && !w.skip && (s.midRequest || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
 		s.cancel()
 	}
 	return true

@@ -118,6 +118,7 @@ func (s *Session) runAgainAlone() {
 	w := s.w
 	s.r.counters.OverranWrites++
 	w.keepOutOfStacks()
+	s.freeze() // one that has made way may have replies to repeat
 	s.reset()
 	s.wake()
 }

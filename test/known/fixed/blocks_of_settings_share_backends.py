@@ -6,7 +6,7 @@ Before: the fifth got 53300.
 Versions: 15 and 18
 """
 
-from lib import ask, case, value
+from lib import ask, background, begin_write, case, failed, value, wait_for
 
 # What opens the block, a setting, its value there, the end, and its value afterwards.
 FORMS = [
@@ -42,6 +42,15 @@ def steps(db):
         session.execute(end)
         assert (answer := ask(session, show)) == afterwards, f"after {opening} and {end}, {name} was {answer}"
         assert session.info.parameter_status(name) in (None, afterwards), opening
+
+    if not db.direct:  # it can be cancelled while it waits for a backend again
+        idle = db.connect()
+        idle.execute("BEGIN; SET work_mem = '7MB'")
+        for _ in range(2):
+            assert not failed(begin_write(db.connect()))
+        write = background(ask, idle, "INSERT INTO t VALUES (2)")
+        wait_for(lambda: idle.cancel() or write.done(), "a cancel did not end the wait")
+        assert write.result().code == "57014", f"a block that was cancelled got {write.result()}"
 
 
 case(steps, direct=True, backends=4, replicas=0)

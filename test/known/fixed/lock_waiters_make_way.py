@@ -2,7 +2,8 @@
 
 Steps: on a budget of 12, take a lock directly. Sixteen clients come to wait for it, each with a statement of its own. Others then write elsewhere:
 in a block, through the other proxy, as another user, and in another database. Free the lock. That is done for each kind of waiter.
-Expected: the others succeed, and then so does every waiter, as directly.
+At last, cancel blocks that wait.
+Expected: the others succeed, and then so does every waiter, as directly. A block that is cancelled fails.
 Before: the waiters had every backend, and the others got 53300.
 Versions: 15 and 18
 """
@@ -57,6 +58,19 @@ def steps(db):
         for each in waits:
             assert not each.exception(), f"{wait.__name__}: a waiter got {each.exception()}"
         assert (added := value(server, "SELECT sum(n) FROM stock") - before) == len(waiters), f"{wait.__name__}: {len(waiters)} waiters added {added}"
+
+    before = value(server, "SELECT sum(n) FROM stock")
+    holder.execute(f"BEGIN; {ROW}")
+    waits = [background(in_block, session, i) for i, session in zip(WAITERS, waiters)]
+    wait_for(lambda: value(server, WAITING) >= 9, "the blocks did not get the backends")
+    for session in others.values():
+        session.execute("BEGIN; INSERT INTO other VALUES (1)")
+    for session, each in reversed(list(zip(waiters, waits))):
+        wait_for(lambda: session.cancel() or each.done(), "a cancel did not end a wait")
+        answers = [each.exception().sqlstate, failed(ask(session, "SELECT 1")), ask(session, "ROLLBACK")]
+        assert answers == ["57014", True, "ROLLBACK"], f"a block that was cancelled got {answers}"
+    holder.execute("ROLLBACK")
+    assert value(server, "SELECT sum(n) FROM stock") == before, "a block that was cancelled has written"
 
 
 case(steps, backends=12, replicas=0)
