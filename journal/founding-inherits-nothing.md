@@ -22,7 +22,7 @@ The guesses also ran only in an adoption. A copy of a node's crashed data direct
 | A trial's subscriptions are disabled in the catalog, as before | That takes a single user's server, which cannot run on a standby's snapshot, and `--replace` could not tell which to enable again. A trial's servers get `max_logical_replication_workers=0` and `archive_mode=off` on their command line |
 
 **What is a copy.** Any backup, also of a plain server, since a rehearsal of the move can spoil that one's archive too. Any database that has the agent's role or files. And any data directory that this agent has not run:
-it notes the change time of `PG_VERSION`, which no tool can copy. A `chown` changes that too, and errs towards a trial.
+it notes when `PG_VERSION` was born, which no tool can copy. The change time was tried first, but some volume drivers change every file at each mount, so a new cluster whose pod restarted before it had opened would have become a trial. That time still serves on a file system that keeps no other.
 
 **The command** leaves a file in the data directory, with that same time in it, so a copy of the file says nothing. It is deleted once the cluster has opened. From then on the record says whether the cluster is a trial, so `--replace` also works on one that runs.
 Without that, a cluster that was upgraded with no command could never begin to archive.

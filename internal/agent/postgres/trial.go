@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/cluster"
@@ -28,7 +32,7 @@ const (
 )
 
 const (
-	// orderFile holds an Order until a cluster has opened. It names the files as they were placed, so a copy of it says nothing.
+	// orderFile holds an Order until a cluster has opened. It names those very files, so a copy of it says nothing.
 	orderFile = "holdfast.adopt"
 	// trialFile is in every data directory of a trial. It follows cluster.Record.Trial once the cluster has opened.
 	trialFile = "holdfast.trial"
@@ -44,7 +48,7 @@ func GiveOrder(opts engine.Options, order Order) error {
 		return err
 	}
 	s := &Server{opts: opts, tools: tools}
-	if s.placed() == 0 {
+	if s.born() == 0 {
 		return fmt.Errorf("%s holds no database; put it there first, or set agent.data_dir", opts.DataDir)
 	}
 	if s.isOwn() && !exists(s.dataPath(restoringFile)) && s.serverInData() != 0 {
@@ -53,7 +57,16 @@ func GiveOrder(opts engine.Options, order Order) error {
 	return tools.write(s.dataPath(orderFile), s.orderText(order))
 }
 
-func (s *Server) orderText(order Order) []byte { return fmt.Appendf(nil, "%s %d\n", order, s.placed()) }
+// born tells the database's files from any copy of them, and is zero if there are none. It outlasts a change of their owner,
+// which some volumes have at each mount, if the file system keeps times of birth.
+func (s *Server) born() int64 {
+	var stat unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, s.dataPath("PG_VERSION"), 0, unix.STATX_BTIME|unix.STATX_CTIME, &stat)
+	at := cmp.Or(stat.Btime, stat.Ctime)
+	return time.Unix(at.Sec, int64(at.Nsec)).UnixNano()
+}
+
+func (s *Server) orderText(order Order) []byte { return fmt.Appendf(nil, "%s %d\n", order, s.born()) }
 
 // order is empty if there is none.
 func (s *Server) order() Order {
@@ -74,7 +87,7 @@ func (s *Server) isTrial() bool { return exists(s.dataPath(trialFile)) || s.opts
 func (s *Server) ownedPath() string { return s.serverPath("owned") }
 
 func (s *Server) noteOwned() error {
-	return s.tools.writeQuickly(s.ownedPath(), strconv.FormatInt(s.placed(), 10))
+	return s.tools.writeQuickly(s.ownedPath(), strconv.FormatInt(s.born(), 10))
 }
 
 // isOwn is false for a data directory that has been brought here.
@@ -83,7 +96,7 @@ func (s *Server) isOwn() bool {
 	if len(text) == 0 { // an earlier release wrote none
 		return s.hasRun()
 	}
-	return string(text) == strconv.FormatInt(s.placed(), 10)
+	return string(text) == strconv.FormatInt(s.born(), 10)
 }
 
 // checkOrder refuses a copy that would archive, unless there is an order. As a trial it would go without the backups that it may be meant to have.
