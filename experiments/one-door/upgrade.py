@@ -3,6 +3,7 @@
 
 Upgrades a cluster under load by SIGUSR2, beginning with the agents or the proxies. The nodes' HOST is 127.0.0.1, or localhost,
 which counts as remote. It fails if a client of a proxy gets an error, or if a direct session outlives the upgrade. PG_BIN and PORT are as for the cases.
+With RESTART=1 the agents are stopped and started. With BACK=1 the proxies then go back to OLD, and forward again.
 """
 
 import os
@@ -65,7 +66,13 @@ def work(proxy, user, setup, statements, reconnect):
 def upgrade(kind):
     for name, process in members.items():
         if name.startswith(kind):
-            process.send_signal(signal.SIGUSR2)
+            if kind == "db" and os.environ.get("RESTART"):
+                process.terminate()
+                process.wait()
+                members[name] = subprocess.Popen(process.args, stderr=(root / f"{name}.log").open("a"))
+                assert within(60, lambda: tool("status").stdout.count(" standby ") >= 2), tool("status")
+            else:
+                process.send_signal(signal.SIGUSR2)
             time.sleep(2)
     time.sleep(6)
 
@@ -87,6 +94,8 @@ try:
     loads = [("SELECT", ["BEGIN", "INSERT INTO t VALUES (1)", "SELECT pg_sleep(0.02)", "COMMIT"], False), ("SELECT", ["SELECT n FROM t LIMIT 1"], True),
              ("SELECT pg_advisory_lock_shared(1)", ["INSERT INTO t VALUES (2)"], False), ("CREATE TEMP TABLE kept (n int)", ["INSERT INTO kept VALUES (1)"], False),
              ("LISTEN news", ["SELECT 1"], False), ("CREATE TEMP TABLE used (n int)", ["SELECT pg_sleep(0.1)"], True)]
+    if os.environ.get("RESTART") or os.environ.get("BACK"):  # pinned sessions survive no switchover, and keep an old process
+        loads = loads[:2]
     clients = [background(work, proxy, f"u{n}", *load) for proxy in (0, 1) for n, load in enumerate(loads)]
     time.sleep(2)
     listed = [line for line in tool("check", build=new).stdout.splitlines() if "direct" in line]
@@ -94,6 +103,11 @@ try:
     os.rename(shutil.copy(new, root / "next"), binary)
     for kind in ["db", "proxy"] if first == "agents" else ["proxy", "db"]:
         upgrade(kind)
+    if os.environ.get("BACK"):
+        assert within(20, lambda: not admits(PORT + 10)), "the servers still admit anybody"
+        for build in old, new:
+            os.rename(shutil.copy(build, root / "next"), binary)
+            upgrade("proxy")
     by_address = mode == "disable" and host != "127.0.0.1"  # which here is the direct clients' too
     held = [admits(PORT + 10 * n) for n in (1, 2, 3)]
     enough.set()

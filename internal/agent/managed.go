@@ -80,6 +80,7 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	if self := m.published.self; self.NonVoter && !m.published.snapshot().Record.Votes(self.Name) { // no failover waits for its replay
 		findings = slices.DeleteFunc(findings, func(f control.Finding) bool { return strings.HasPrefix(f.Text, "max_standby_streaming_delay ") })
 	}
+	findings = append(findings, m.auditEntrance()...)
 	silenced, failure := m.server.Silenced(ctx)
 	for _, fault := range slices.Concat(m.server.Faults(), silenced, m.streamed.faults()) {
 		findings = append(findings, control.Finding{Severe: true, Text: fault})

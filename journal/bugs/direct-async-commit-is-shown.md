@@ -1,6 +1,6 @@
 # A direct connection's `synchronous_commit = off` shows a commit that a failover loses
 
-Status: open
+Status: fixed
 Cases: `direct_async_commit_is_shown`
 
 Found by the developers.
@@ -53,3 +53,5 @@ Even then one idle monitoring session gives the whole fleet the third attempt's 
 | Refuse the setting | It is open to every role, and the marker needs that. Only a module in the server, or a change to its memory, could refuse it, and the server is a stock one |
 
 The third attempt is still the only one that works. It would fail the same six counts of `test/cost`, for every cluster.
+
+**Closed by [the door](../one-door.md).** The servers refuse such a connection, and a replication login through a proxy commits no write.

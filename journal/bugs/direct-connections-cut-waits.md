@@ -1,7 +1,7 @@
 # What is done on a direct connection can be shown, and then lost
 
-Status: partly fixed
-Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14, `silenced_log_shows_a_commit` (open), `direct_reader_sees_a_lost_commit` (open)
+Status: fixed
+Cases: `direct_cancel_shows_commit`, `direct_alter_system_lost`, D14, `silenced_log_shows_a_commit`, `direct_reader_sees_a_lost_commit`
 
 **Found by** the developers, and since reproduced. A direct connection cancelled a commit's wait for the standbys. A client of a proxy counted the row, and the failover lost it. An `ALTER SYSTEM` that the server had answered was lost too.
 
@@ -40,3 +40,5 @@ Those are three alternating runs of 3 s, on PostgreSQL 18 and a shared machine a
 **Left.** A direct reader sees a commit before it is safe while [the mode](../../docs/commit-mode.md#limits) is `async`.
 
 **Test.** `TestACommitWhoseWaitIsCutStaysHiddenUntilTheQuorumHasIt` and `TestTheGateIsWokenOrTakesItsServerDown` in `internal/agent/postgres`.
+
+**Closed by [the door](../one-door.md).** What is left above now takes the host's superuser or a line in `agent.hba`, which are outside the promises.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAnEpochOpensUnsealedOnlyIfNoClientCouldDraw`.
 
 **Left.** If a direct connection locks a reserved sequence on the new primary for those 5 s, a client may draw before the agent once it is free.
+
+**Closed by [the door](../one-door.md).** That now takes the host's superuser or a line in `agent.hba`.

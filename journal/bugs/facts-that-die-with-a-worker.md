@@ -1,7 +1,7 @@
 # Why a backend ended dies with its worker
 
-Status: partly fixed
-Cases: `terminate_undone_by_a_quick_worker`, `failover_forgets_a_terminate` and `lone_read_of_its_pid_fails_after_a_terminate` (both open)
+Status: fixed
+Cases: `terminate_undone_by_a_quick_worker`, `failover_forgets_a_terminate` and `lone_read_of_its_pid_fails_after_a_terminate`
 
 **Found by** the developer of [a new worker's recovery](new-worker-has-fewer-facts.md), and shown by its tester, both models. A write whose backend was terminated directly runs again. The case fails on e453cbd too.
 
@@ -20,3 +20,5 @@ An agent of commit e453cbd does not count. As without a worker's death, a failov
 So does a lone read that only the primary can answer, such as one of `pg_backend_pid()`, as a tester, a model, showed. A checkpoint does not tell it from a write. No fix has been tried.
 
 **Test.** The case, in `test/known/fixed`. `TestWorkerDiesAtEveryMessage` in `test/commit` shows that the agent's own signals bar no second run.
+
+**Closed by [the door](../one-door.md).** By default no application or operator's role can terminate a backend past the proxies. A backend that the agent finds alive is not taken for terminated.

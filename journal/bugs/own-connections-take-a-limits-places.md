@@ -1,6 +1,6 @@
 # Holdfast's own connections take places under a CONNECTION LIMIT
 
-Status: open
+Status: partly fixed
 
 **Found by** a tester who tried limits of 1 to 3.
 
@@ -18,3 +18,5 @@ That visit and the audit's now log in as a WAL sender if the database has a limi
 A proxy's own backend waits that out. To read the catalog with simple queries alone was not tried.
 
 A proxy listens on a backend of its own, as a listener's role. A role whose clients all need a backend at once then lacks one (`listener_at_its_roles_limit`). No fix has been tried: a proxy has no role of its own to listen as.
+
+**Closed by [the door](../one-door.md).** No such direct client is admitted. The listener's case is still open.

@@ -1,6 +1,6 @@
 # A promotion counts as a direct terminate
 
-Status: open
+Status: fixed
 Cases: `worker_dies_after_a_failover`
 
 **Found by** a tester of the fixes, a model, with the checker of clients' records. A worker died 8 s after a failover, and four requests of which it had seen no reply got 40001. They had no effect.
@@ -16,4 +16,4 @@ So for 18 s [the rule after a direct terminate](facts-that-die-with-a-worker.md)
 - [Taking off each signalled reader that was seen to leave](../../experiments/promotion-terminates) passed 8 of 8, and 8 of 12 on starved cores. It was reverted: a tester, a model, showed that a reader which a dead
   worker's sweep has also fenced is taken off twice. The spare one hid an operator's terminate, and a terminated `DELETE` ran again. `pg_stat_reset()` did the same. A needless 40001 is the lesser harm.
 
-**Test.** The case is an expected failure in `test/known`.
+**Closed by [the door](../one-door.md).** Behind the default rules the count is not asked. Where `agent.hba` admits others, it is asked only about a backend that the agent did not find alive.

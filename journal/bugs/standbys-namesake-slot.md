@@ -1,7 +1,7 @@
 # A consumer that moved to a standby's slot of the same name missed commits
 
-Status: partly fixed
-Cases: `new_twin_slot_skips_commits` (open)
+Status: fixed
+Cases: `new_twin_slot_skips_commits`
 
 **Found by** the fixer of [a consumer's gap at a failover](logical-slot-skips-commits.md), a model, by reading.
 
@@ -14,3 +14,5 @@ Cases: `new_twin_slot_skips_commits` (open)
 **Left.** A pair that is under 2 s old, and standbys under Patroni that have such a slot in `ignore_slots`.
 
 **Test.** `TestAStandbysSlotGoesWithThePrimarysOfTheSameName` in `internal/agent/postgres`.
+
+**Closed by [the door](../one-door.md).** No consumer can make or read a slot on a standby. Under Patroni the rules are the operator's.

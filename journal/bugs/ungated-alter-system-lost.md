@@ -1,7 +1,7 @@
 # Without the gate, a direct `ALTER SYSTEM` can be lost
 
-Status: partly fixed
-Cases: `ungated_alter_system_lost`, `direct_alter_system_beside_a_proxys` (open)
+Status: fixed
+Cases: `ungated_alter_system_lost`, `direct_alter_system_beside_a_proxys`
 
 Found by the developers.
 
@@ -20,3 +20,5 @@ A proxy asks for the file to be taken away before its own statement, and its req
 **Limit.** A direct statement passes while a proxy's runs, or within 5 s of one that has failed. It is lost if the host is, within the next 0.1 s.
 
 **Test.** The case, which also runs a proxy's statement under both protocols, before and after the failover.
+
+**Closed by [the door](../one-door.md).** The second statement now has to come through a proxy.

@@ -86,7 +86,7 @@ func (e *entrance) admitted() []string {
 
 func (s *Server) knowsProxies() bool {
 	_, err := s.authority()
-	return err == nil && !(s.entrance.distrusts && s.Instance() != "")
+	return err == nil && (!s.entrance.distrusts || s.Instance() == "")
 }
 
 func (s *Server) hba() string {
