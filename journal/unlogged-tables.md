@@ -36,4 +36,4 @@ So there is a limit of 256 MB. A stop waits 20 s where a switchover waits 5 s, s
 - That a stop of the standbys first must lose the rows. An election among restarted nodes waits for all of them, and takes the longest log.
 - That a failed first attempt to turn them back may let traffic in. A pooled connection that a restart has ended fails once, so the traffic now waits up to 5 s for the retries.
 
-**Limits.** A writer of such a table whose commit waits for standbys that are gone keeps its lock even when terminated. That database's tables are then lost, with exit status 1.
+**Limits.** A writer of such a table whose commit waits for standbys that are gone keeps its lock even when terminated. That table is then lost, with exit status 1.

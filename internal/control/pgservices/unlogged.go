@@ -109,6 +109,9 @@ func (s *Services) CarryUnlogged(ctx context.Context, c Carriage) (changed bool,
 		done := 0
 		for database, relations := range chosen {
 			failure := s.makeLogged(ctx, database, relations)
+			if failure != nil && c.Anyway && len(relations) > 1 {
+				failure = s.makeEachLogged(ctx, database, relations)
+			}
 			if changed, err = true, errors.Join(err, failure); failure == nil {
 				done++
 			}
@@ -147,6 +150,8 @@ func (s *Services) findUnlogged(ctx context.Context, c Carriage) (all []unlogged
 	return all, err
 }
 
+const mayRefer = ", which may refer to one of those"
+
 // chooseUnlogged takes the smallest relations that fit, by database, and returns the room that remains. The error names the others.
 // Beside one that is left, no table with a foreign key is kept, since its rows might refer to none.
 func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unloggedRelation, rest int64, err error) {
@@ -167,7 +172,7 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 	for database := range partial {
 		if chosen[database] = slices.DeleteFunc(chosen[database], func(r unloggedRelation) bool {
 			if r.Refers && !r.Empty {
-				left = append(left, r.Name+", which may refer to one of those")
+				left = append(left, r.Name+mayRefer)
 			}
 			return r.Refers
 		}); len(chosen[database]) == 0 {
@@ -204,6 +209,23 @@ func (s *Services) makeLogged(ctx context.Context, database uint32, relations []
 		err = fmt.Errorf("%w: %s: %w", ErrUnloggedData, strings.Join(names, "; "), err)
 	} else if err != nil {
 		err = fmt.Errorf("one of these unlogged relations is in use: %s: %w", strings.Join(names, "; "), err)
+	}
+	return err
+}
+
+// makeEachLogged saves what it can of relations of which one is in the way.
+func (s *Services) makeEachLogged(ctx context.Context, database uint32, relations []unloggedRelation) (err error) {
+	for _, r := range relations {
+		if !r.Refers {
+			err = errors.Join(err, s.makeLogged(ctx, database, []unloggedRelation{r}))
+		}
+	}
+	referring := slices.DeleteFunc(relations, func(r unloggedRelation) bool { return !r.Refers })
+	if err == nil && len(referring) > 0 {
+		return s.makeLogged(ctx, database, referring)
+	}
+	for _, r := range referring {
+		err = errors.Join(err, errors.New(r.Name+mayRefer))
 	}
 	return err
 }

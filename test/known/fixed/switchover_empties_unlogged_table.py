@@ -2,9 +2,9 @@
 
 Versions: 15 and 18
 Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again while a direct connection has locked a table
-in a second database, and then with too large a table, without and with --empty-unlogged. Send SIGTERM beside such a table and a small one.
+in a second database, and then with too large a table, without and with --empty-unlogged. Send SIGTERM beside such a table, one that cannot be rewritten and a small one.
 Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The agent keeps the small table,
-names the large one and exits with 1.
+names the others and exits with 1.
 Before: each switchover succeeded, and the row was gone.
 """
 
@@ -49,9 +49,10 @@ def steps(db):
     hosts.power_on(*db.nodes)
     primary = ready()
     db.server().execute(f'DROP TABLE large; {LARGE}; INSERT INTO "Cache" VALUES (7)')
+    db.server().execute("CREATE UNLOGGED TABLE shape AS SELECT 1; CREATE TABLE shaped (s shape)")
     hosts.agents[primary].terminate()
     code, log = hosts.agents[primary].wait(), (db.root / f"{primary}.log").read_text()
-    assert code == 1 and "public.large in the database app" in log, f"the agent has ended with {code}: {log[-500:]}"
+    assert code == 1 and all(f"public.{name} in the database app" in log for name in ("large", "shape")), f"the agent has ended with {code}: {log[-500:]}"
     hosts.power_on(primary)
     ready()
     wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
