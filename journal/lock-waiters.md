@@ -34,6 +34,7 @@ None of the others was built.
 - The spare first went to any `COMMIT PREPARED` that had waited for a second. A simulation with one backend in an idle block then passed its share, with nobody waiting for a lock. Now the agent must have seen a waiter, of any proxy.
 - Displaced requests first went among those that had been passed. Once their second of rest was over they were the oldest, and took each backend that the next displacement freed. They now have a queue of their own, which is served last.
 - Thirty counts of an altered table on 12 backends delayed a count of another table by 4 to 5 s. The guess was a slow shape. It was the rule for tables, which took `count`, and the name that stands for all operators, for the locked table. With only relations counted it takes 0.05 s.
+- A block that made way after a `SET` did not note its client's place. If it was then cancelled in the queue, the session went on outside the block. Only a block with replies to repeat shows that, and a stacked write never has any.
 
 ## What stays
 
@@ -42,6 +43,7 @@ A request that they hold back now displaces a waiter after a second, so a write 
 
 Thirty clients on 8 backends, in seven forms of request, ran for 40 s against locks held for 90 to 250 ms, so that cancels raced with the locks' ends.
 With two replicas and with none there were 222 and 328 cancels, no error, and each of about 3,770 writes took effect once.
+With three failovers and three workers killed, the counts of two more runs were exact too.
 
 ## Blocks that have only made settings
 
