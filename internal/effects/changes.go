@@ -13,6 +13,9 @@ type Changes struct {
 	All   bool     `json:",omitempty"` // they cannot be told
 }
 
+// Roles is among the Names of a change that may have renamed a role, and so holds in every database.
+const Roles = rights
+
 // maxChanges is the most names that are worth more than a look at the whole catalog.
 const maxChanges = 1024
 
@@ -125,7 +128,9 @@ func (w *walker) defines(tree *pg.Node) {
 		}
 	case *pg.Node_RenameStmt:
 		w.moves(n.RenameStmt.RenameType, n.RenameStmt.Object)
-		if n.RenameStmt.Subname == "" {
+		if n.RenameStmt.RenameType == pg.ObjectType_OBJECT_ROLE {
+			w.change(Roles)
+		} else if n.RenameStmt.Subname == "" {
 			w.change(n.RenameStmt.Newname)
 		}
 	case *pg.Node_AlterObjectSchemaStmt:

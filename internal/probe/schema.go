@@ -4,7 +4,7 @@ import "strings"
 
 // Changed tells, inside a transaction whose DDL was computed, which relations, functions and types it
 // may have changed: their names, between newlines, or NULL if it has changed more than can be named.
-// DDL locks each relation that it changes. Of other objects, it has written rows that are no older than itself.
+// DDL locks each relation that it changes, and pg_authid for a role. Of other objects, it has written rows that are no older than itself.
 var Changed = strings.NewReplacer(
 	" = ", " operator(pg_catalog.=) ", " ~ ", " operator(pg_catalog.~) ",
 	"FRESH", "pg_catalog.age(xmin) operator(pg_catalog.<=) 0 and pg_catalog.age(xmin) operator(pg_catalog.>=) -100000000",
@@ -19,6 +19,7 @@ var Changed = strings.NewReplacer(
  union select typname from pg_catalog.pg_type where typrelid = 0::pg_catalog.oid and typelem = 0::pg_catalog.oid
   and (FRESH or typnamespace = any(array(select oid from pg_catalog.pg_namespace where oid USERS and FRESH)))
  union select typname from pg_catalog.pg_type where oid = any(array(select contypid from pg_catalog.pg_constraint where contypid USERS and FRESH))
+ union select 'pg_authid' from pg_catalog.pg_locks where pid = pg_catalog.pg_backend_pid() and relation = 1260::pg_catalog.oid and mode = 'RowExclusiveLock'
  union select '' from pg_catalog.pg_operator where oid USERS and FRESH
  union select '' from pg_catalog.pg_cast where oid USERS and FRESH
  union select '' from pg_catalog.pg_amproc where oid USERS and FRESH

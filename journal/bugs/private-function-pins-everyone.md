@@ -1,7 +1,7 @@
 # One role's operator pinned every session of its database
 
 Status: partly fixed
-Cases: `open_schema_pins_a_computed_path`, `user_renamed_elsewhere_loses_its_lock`; fixed: `private_namesake_pins_alter_table`, `user_just_renamed_loses_its_lock`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
+Cases: `open_schema_pins_a_computed_path`; fixed: `user_renamed_elsewhere_loses_its_lock`, `private_namesake_pins_alter_table`, `user_just_renamed_loses_its_lock`, `renamed_login_role_loses_its_lock`, `own_ddl_leads_to_a_namesake`, `renamed_role_under_a_set_clause`, `constraint_is_built_as_the_owner`, `changed_role_finds_a_namesake`, `private_function_pins_everyone`, `hidden_object_runs_unseen`
 
 **Found by** the tester of the guards, a model. A role made an operator `=` for `(point, json)` in its own schema, with a function that is not understood. Each `SELECT 1` of any other role then kept a backend, the rest got 53300,
 and a failover ended them all. A namesake of a function, type or table did the same to its users, and so did a cast from the role's own type to `text`.
@@ -46,6 +46,7 @@ A name that is computed still stands for its tables in all schemas, and a namesa
 
 So such sessions are pinned by a namesake that is not understood in any schema that they may use. Others pay nothing.
 The login's own role lost its lock too, straight after its renaming, until the proxy had looked the login up again. Its name now also comes from the catalog, which DDL brings up to date.
-Not fixed: a renaming from another database is not announced in this one, so it takes until the next look at the catalog. To let `$user` always stand for every schema would pin every session with the default path.
+A renaming is announced under the name `pg_authid`, on which every narrowed analysis rests, and the agent repeats that in each database that it watches. Computed DDL is told by its lock on that table.
+Other DDL on roles needs no announcement, since an analysis that rests on rights asks the agent each time. A statement that is not understood and commits by itself is still announced only in its own database. To let `$user` always stand for every schema would pin every session with the default path.
 
 **Tests.** The cases, `TestOnlyWhatASessionCanFindCounts` in `internal/effects`, and `TestAnotherRolesObjectsPinOnlyThoseWhoCanFindThem` in `test/commit`.

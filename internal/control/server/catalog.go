@@ -67,6 +67,7 @@ func (t *term) announceChange(ctx context.Context, change control.SchemaChange) 
 	} else if generation, err = w.end(ctx, change); err != nil {
 		return none, err
 	}
+	generation = max(generation, t.catalogs.announceElsewhere(ctx, change))
 	if err = t.frontier.awaitKnown(ctx, generation); err == nil && change.Setval {
 		err = t.reserved.dropFloors(ctx, change.Database, began)
 	}
