@@ -168,6 +168,7 @@ const maxGuessedStatements = 512
 func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 	var statements []Statement
 	var earlier Flags
+	text := s
 	for span, ok := s.statement(); ok; span, ok = s.statement() {
 		statement, parsed := a.topStatement(s.over(span), reads, len(statements) > 0)
 		if !parsed {
@@ -182,7 +183,7 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 		statements, earlier = append(statements, statement), earlier|statement.Flags
 		forgetDropped(statements)
 	}
-	if cap(statements) > 2*len(statements) {
+	if statements = a.keepWhole(statements, text, reads); cap(statements) > 2*len(statements) {
 		return slices.Clone(statements) // the cache counts only those that there are
 	}
 	return statements

@@ -133,7 +133,7 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}
-	w.Traits |= temporarySchemaTraits(name, args, n == w.comparedCall)
+	w.Traits |= temporarySchemaTraits(name, args)
 	w.noteArguments(schema, name, n.Args)
 	w.ownCall(n, schema, name, args)
 	w.readsSequence(schema, name, args)

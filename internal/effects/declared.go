@@ -25,7 +25,12 @@ func (w *walker) declares(body *cutter) {
 	for _, column := range body.columns {
 		if table, _, _ := strings.Cut(column, columnSeparator); len(w.find(table).relations) > 0 {
 			w.Declares = append(w.Declares, column)
+		} else {
+			w.Traits |= DeclaresUnknown
 		}
+	}
+	if slices.ContainsFunc(body.declared, func(d declared) bool { return w.mayBeArrayOfUnknown(body, d.typeName) }) {
+		w.Traits |= DeclaresUnknown
 	}
 	if slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "collate") }) {
 		w.Declares = append(w.Declares, anyCollation)
@@ -33,6 +38,20 @@ func (w *walker) declares(body *cutter) {
 	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.findAnywhere(name).several() }) {
 		w.Flags |= compiles.hidden()
 	}
+}
+
+// DeclaresUnknown means that a variable may keep a type that it has from a relation which the catalog lacks, such as a
+// temporary one. The type of a whole row is not kept: the server looks it up again once that relation is gone.
+const DeclaresUnknown Traits = 1 << 14
+
+func (w *walker) mayBeArrayOfUnknown(body *cutter, typeName []token) bool {
+	i := slices.IndexFunc(typeName, func(t token) bool { return body.is(t, "[", "array") })
+	if i < 1 || !typeName[i-1].isName() {
+		return false
+	}
+	name := body.name(typeName[i-1])
+	_, builtin := w.catalog.builtins[name]
+	return !builtin && !tameTypes[name]
 }
 
 // retypes notes DDL after which a name may give a variable another type.

@@ -116,9 +116,6 @@ func (l *loader) useFunction(node nodeID, oid uint32) {
 			l.fresh[node] = true
 		}
 		l.link(node, builtinNode(f.name))
-		if traits := temporarySchemaTraits(f.name, nil, true); traits != 0 {
-			l.node(node).Traits |= traits
-		}
 	}
 	if l.functions[oid].volatile && node.kind() == ofFunction {
 		l.node(node).Traits |= callsVolatile

@@ -265,8 +265,8 @@ func (r *treeReader) query(n treeNode) {
 
 func (r *treeReader) call(n treeNode) treeNode {
 	name := r.functionName(n.function)
-	if r.node.key() >= firstUserOID && r.loader.functions[n.function].name != "" && temporarySchemaTraits(name, constantArguments(n.constants()), false) != 0 {
-		r.loader.node(r.node).Traits |= ShowsTemporarySchema // only the server's own views are known just to compare it
+	if r.node.key() >= firstUserOID && r.loader.functions[n.function].name != "" && temporarySchemaTraits(name, constantArguments(n.constants())) != 0 {
+		r.loader.node(r.node).Traits |= ShowsTemporarySchema // only the server's own views are known to look only for objects in it
 	}
 	if fillsRow(name) || inputFunctions[name] {
 		r.units[r.node.unit()].noteFromText(typeAnyElement)

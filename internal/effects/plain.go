@@ -238,7 +238,7 @@ func (r *plainReader) readRelation(name string) bool {
 func (r *plainReader) readCall(name string) bool {
 	_, builtin := r.catalog.builtins[name]
 	overloaded := builtinFlags[name]&ReadsSequence != 0 && len(r.catalog.named(name).functions) > 0
-	seesTemporary := temporarySchemaTraits(name, nil, false) != 0
+	seesTemporary := temporarySchemaTraits(name, nil) != 0
 	if overloaded || seesTemporary || name == setsThreshold || hiddenInCall(name) != 0 || r.catalog.telling[name] || !builtin && len(r.catalog.named(name).functions) == 0 && r.catalog.Builtins != "" {
 		return false
 	}

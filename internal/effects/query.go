@@ -95,7 +95,6 @@ func (w *walker) expression(node any) {
 		w.comparison(n)
 	case *pg.SubLink:
 		w.operator(n.OperName)
-		w.noteListedCall(n)
 	case *pg.SortBy:
 		w.operator(n.UseOp)
 	case *pg.TypeName:

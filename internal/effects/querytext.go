@@ -1,5 +1,10 @@
 package effects
 
+import (
+	"slices"
+	"strings"
+)
+
 // current_query() gives the text of the message that the backend is running, and audit triggers store that.
 
 // settleQueryText follows gather. A deferred trigger has the client's text only within the client's own commit,
@@ -16,4 +21,47 @@ func (w *walker) settleQueryText(s *Statement) {
 		w.Flags |= commits
 	}
 	w.reached = met
+}
+
+// ShowsText reports whether running the statements may call current_query().
+func ShowsText(statements []Statement) bool {
+	executes := slices.ContainsFunc(statements, func(st Statement) bool { return st.Kind == Execute })
+	return slices.ContainsFunc(statements, func(st Statement) bool { return st.ShowsText && (st.Kind != Prepare || executes) })
+}
+
+// Replaced is the Needs for which Rewrite changes a text.
+const Replaced = ^(Notifies | PIDSetting | Counters | Flushes | ClearsCounters | AltersSystem | SpoilsSettings | OwnDirectory)
+
+// steersTransaction reports whether a statement begins or ends a transaction or a part of one, or must come ahead of its snapshot.
+func (st *Statement) steersTransaction() bool {
+	return st.Kind >= Begin && st.Kind <= PrepareTransaction || st.Isolation != DefaultIsolation || st.IsLock ||
+		slices.ContainsFunc(st.Sets, func(set Setting) bool { return strings.HasPrefix(set.Name, "transaction_") })
+}
+
+// isFollowed reports whether the proxy would step in before or after a statement.
+func (st *Statement) isFollowed() bool {
+	return st.steersTransaction() || st.Kind != Plain || st.Needs != 0 || len(st.Sets) > 0 || st.SetsAny || st.Fetches || st.IsCursor ||
+		st.Flags&(CopyIn|ResetsAll|SessionLock|OwnTransaction) != 0 || st.Flags == PrimaryOnly|Holds
+}
+
+// keepWhole takes the statements of a text. If that may not be cut, and would have to be, they become
+// one, as in the body of a DO. With transaction control it is Unparsed, and so commits by itself.
+func (a *analysis) keepWhole(statements []Statement, s scanner, reads *[]int) []Statement {
+	if len(statements) < 2 || !ShowsText(statements) || !slices.ContainsFunc(statements, func(st Statement) bool { return st.isFollowed() }) {
+		return statements
+	}
+	w := walker{analysis: a, top: &Statement{}}
+	for span, ok := s.statement(); ok; span, ok = s.statement() {
+		w.src = newSource(s.over(span), a.catalog, reads)
+		w.within(0, func(inner *walker) { inner.run(w.src) })
+	}
+	whole := w.finish()
+	for i := range statements {
+		st := &statements[i]
+		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)
+		if whole.Isolation = max(whole.Isolation, st.Isolation); st.steersTransaction() || st.Flags&CopyIn != 0 {
+			whole.Flags |= Unparsed | writes | commits
+		}
+	}
+	return []Statement{whole}
 }

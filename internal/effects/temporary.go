@@ -1,7 +1,6 @@
 package effects
 
 import (
-	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -53,79 +52,13 @@ func forgetDropped(statements []Statement) {
 	}
 }
 
-// These Traits say what a statement may find on its backend.
-const (
-	// ShowsTemporarySchema means that its result may tell whether there is a temporary schema.
-	ShowsTemporarySchema Traits = 1 << (15 - iota)
-	// ComparesTemporarySchema means that it only asks which rows are of that schema.
-	ComparesTemporarySchema
-)
+// ShowsTemporarySchema means that a statement's result may tell whether its backend has a temporary schema.
+const ShowsTemporarySchema Traits = 1 << 15
 
-// temporarySchemaTraits says what a call of one of PostgreSQL's functions can tell of the backend's temporary schema.
-func temporarySchemaTraits(name string, args arguments, compared bool) Traits {
-	switch tells := name == "pg_my_temp_schema" || name == "current_schemas" && !args.isFalse(0); {
-	case tells && !compared:
+// temporarySchemaTraits takes a call of one of PostgreSQL's functions.
+func temporarySchemaTraits(name string, args arguments) Traits {
+	if name == "pg_my_temp_schema" || name == "pg_is_other_temp_schema" || name == "current_schemas" && !args.isFalse(0) {
 		return ShowsTemporarySchema
-	case tells, name == "pg_is_other_temp_schema":
-		return ComparesTemporarySchema
 	}
 	return 0
 }
-
-// noteComparedCall remembers a call that is compared with a column, until it is visited.
-func (w *walker) noteComparedCall(n *pg.A_Expr) {
-	for _, sides := range [...][2]*pg.Node{{n.Lexpr, n.Rexpr}, {n.Rexpr, n.Lexpr}} {
-		if call := cmp.Or(sides[0].GetAIndirection().GetArg(), sides[0]).GetFuncCall(); call != nil && sides[1].GetColumnRef() != nil {
-			w.comparedCall = call
-		}
-	}
-}
-
-// noteListedCall is noteComparedCall for "column IN (SELECT unnest(call))", which means "column = ANY (call)".
-func (w *walker) noteListedCall(n *pg.SubLink) {
-	list := n.Subselect.GetSelectStmt()
-	if n.Testexpr.GetColumnRef() == nil || len(n.OperName) > 0 || len(list.GetTargetList()) != 1 || list.LimitCount != nil || list.LimitOffset != nil {
-		return
-	}
-	outer := list.TargetList[0].GetResTarget().GetVal().GetFuncCall()
-	if _, name := w.qualified(outer.GetFuncname()); name == "unnest" && len(outer.Args) == 1 {
-		w.comparedCall = outer.Args[0].GetFuncCall()
-	}
-}
-
-// noteListedSchemas follows a statement. A comparison finds no object in an empty schema, but it does find the schema itself.
-func (w *walker) noteListedSchemas(tree *pg.Node) {
-	if w.Traits&ComparesTemporarySchema == 0 {
-		return
-	}
-	isSchemas := func(table *pg.RangeVar) bool {
-		return table != nil && slices.Contains([]string{"pg_namespace", "schemata"}, w.src.resolve(table.Relname))
-	}
-	from := tree.GetSelectStmt().GetFromClause()
-	listed := len(from) == 1 && isSchemas(from[0].GetRangeVar())
-	var compares, schemas, others bool
-	contains([]*pg.Node{tree}, func(node any) bool {
-		switch n := node.(type) {
-		case *pg.FuncCall:
-			_, name := w.qualified(n.Funcname)
-			var args arguments
-			if len(n.Args) == 1 {
-				args = arguments{{texts: func() []string { return w.texts(n.Args[0]) }}}
-			}
-			compares = compares || temporarySchemaTraits(name, args, true) != 0
-		case *pg.RangeVar:
-			schemas, others = schemas || isSchemas(n), others || !isSchemas(n) && !w.cteReads[n] && !describesSchemas[w.src.resolve(n.Relname)]
-		case *pg.JoinExpr:
-			keepsLeft, keepsRight := n.Jointype == pg.JoinType_JOIN_LEFT, n.Jointype == pg.JoinType_JOIN_RIGHT
-			both := n.Jointype == pg.JoinType_JOIN_FULL
-			listed = listed || (keepsLeft || both) && isSchemas(n.Larg.GetRangeVar()) || (keepsRight || both) && isSchemas(n.Rarg.GetRangeVar())
-		}
-		return false
-	})
-	if compares && (listed || schemas && !others) {
-		w.Traits |= ShowsTemporarySchema
-	}
-}
-
-// describesSchemas are the catalogs that have a row for an empty schema to join.
-var describesSchemas = setOf("pg_authid pg_roles pg_user pg_description")

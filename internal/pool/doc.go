@@ -50,6 +50,7 @@
 //  10. Replacing. A picky request waits apart, for the first backend that suits it. A class may have 20 a second
 //     opened for those or closed as unfit, and a proxy 40 (replace.go). Beyond that only the requests that cause it wait.
 //     Up to a quarter of a line is kept from requests that would spoil it for them, and only that quarter turns over.
+//     Up to a quarter of the share is kept likewise if most requests cannot use it (apart.go).
 //  11. Zones. A read takes a backend in the proxy's zone, and one is opened there for it (zone.go). It goes to another
 //     zone if no replica there has caught up with it, or once it has queued for half of ReplicaWait.
 //  12. Limits. A class keeps no more backends at work on a node than its cores can use, and opens none beyond that (limit.go).

@@ -91,9 +91,13 @@ func (s *Scheduler) roomToKeep(l *Line) int {
 	return max(1, l.open/4) - n
 }
 
-// keptFrom reports whether the request must leave the backend to others. It need not once its queue stands still.
+// keptFrom reports whether the request must leave the backend to others. It need not once its queue stands still, and no login is about to end that.
 func (s *Scheduler) keptFrom(b *Backend, r *Request) bool {
-	return s.kept(b) && !r.Urgent && s.facts.Now-max(r.queue.movedAt, r.queuedAt) < brief && r.Owner.Spoils(b)
+	if !s.kept(b) || r.Urgent {
+		return false
+	}
+	still := s.facts.Now - max(r.queue.movedAt, r.queuedAt)
+	return (still < brief || still < Stall && r.Line.opening > 0) && r.Owner.Spoils(b)
 }
 
 // grantPicky gives an idle backend to the oldest picky request that it suits. Kept ones go first, so that few need to be.

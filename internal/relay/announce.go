@@ -54,7 +54,7 @@ func (s *Session) mayChangeSchema(stmts []effects.Statement) bool {
 	w, commits, alters := s.w, false, false
 	for i := range stmts {
 		w.schema.add(&stmts[i])
-		commits = commits || stmts[i].Flags&effects.OwnTransaction != 0 && !w.inBlock()
+		commits = commits || stmts[i].Flags&effects.OwnTransaction != 0 && (!w.inBlock() || stmts[i].ShowsText && stmts[i].Flags&effects.Unparsed != 0)
 		alters = alters || stmts[i].Flags&effects.Schema != 0 && !w.recovered && s.class.db.analyzer.Alters(stmts[i].Changes)
 	}
 	return !commits && !alters || s.announced(!commits && !w.commit.ByItself())

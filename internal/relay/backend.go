@@ -34,19 +34,19 @@ type Backend struct {
 	parting       parting
 	life          lifeSigns
 
-	users         []*Session // in the order of their messages; several only in a stack, or if one follows a commit
-	queue         ring[expect]
-	in            []byte // the start of a message
-	reserved      int    // of the relay's memory, for the rest of that
-	rest          int    // bytes still to come of a message that is being streamed
-	types         []byte // of the statement being described
-	status        byte
-	paused        bool
-	heard         bool // since the last sweep
-	warned        bool // that another process has crashed
-	cancels       int  // on their way to it; until they land it gets nothing new
-	portalLeft    bool // the proxy's own portal may still be open
-	hasTempSchema bool // or may have
+	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
+	queue      ring[expect]
+	in         []byte // the start of a message
+	reserved   int    // of the relay's memory, for the rest of that
+	rest       int    // bytes still to come of a message that is being streamed
+	types      []byte // of the statement being described
+	status     byte
+	paused     bool
+	heard      bool // since the last sweep
+	warned     bool // that another process has crashed
+	cancels    int  // on their way to it; until they land it gets nothing new
+	portalLeft bool // the proxy's own portal may still be open
+	temp       tempSchema
 
 	roles [len(identity)]string // the OIDs of those in its settings, as roleOID gives them
 

@@ -33,6 +33,7 @@ func databaseKey(who *Identity) string {
 // class is the sessions that can use each other's backends.
 type class struct {
 	rights        schemaRights
+	apart         apartRate
 	storingHashes map[storingKey][]byte
 	undelegated   map[uint64]time.Duration // until when a shape stays on the primary within a block
 

@@ -35,9 +35,8 @@ type codePlans struct {
 	under  [aspects]choice
 	period *configPeriod
 
-	temporaryFunctions int // that the backend has made
-	schemas            schemaUse
-	triggers           unnamedTriggers
+	schemas  schemaUse
+	triggers unnamedTriggers
 
 	// A session has left before it was known what it had run. This is the first check since, and the catalog of that time.
 	unjudged   schemawatch.Check
@@ -162,10 +161,7 @@ func (s *Session) valueGiven(st *effects.Statement, set effects.Setting, name st
 func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (discards bool) {
 	w, db := s.w, s.class.db
 	var own [aspects]choice
-	// The server parses all statements again for a connection's first temporary object, which to this session a table may be.
-	discards = p.temporaryFunctions > 0 && !s.backend.private && slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return st.Flags&(effects.Defines|effects.Unparsed) == effects.Defines
-	})
+	discards = s.backend.temp.outdatesPlans(s, stmts)
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Kind == effects.Prepare {

@@ -110,7 +110,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 // closeBlock runs COMMIT or ROLLBACK. A statement timeout that fires too late to stop
 // it fails the next message, which is the Close of its portal, and says nothing of the outcome.
 func (s *Session) closeBlock(st *session.Statement) {
-	s.run(st, closing)
+	s.run(s.commitAsWritten(st), closing)
 	queue := &s.backend.queue
 	queue.at(queue.len() - 1).role = optional
 }
@@ -155,6 +155,7 @@ func (s *Session) sendEpilogue() {
 	if w.epilogue = sent; w.own.has(putOffCheck) {
 		s.checkSchema(optional) // a failed block could not run it
 	}
+	s.endNotificationsAfter()
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)
@@ -297,7 +298,9 @@ func (s *Session) finish() {
 	if w.seat == alone { // see noteEnd
 		s.noteParameters()
 	}
-	s.setPin(s.nextPin())
+	if s.setPin(s.nextPin()); !w.replica {
+		s.settleTempSchema()
+	}
 	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && s.pin != 0
 	s.observeCost()
 	if w.flags&effects.Opaque != 0 && s.pin == 0 {

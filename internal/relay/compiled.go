@@ -157,7 +157,7 @@ func (c *compiled) mustRetype(s *Session, stmts []effects.Statement) bool {
 
 // wouldLikeFresh reports whether a transaction had better begin on a backend that has compiled nothing of others'. A migration
 // may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of
-// locks, but a session's first may be a migration's. A temporary table uses a backend up anyway.
+// locks, but a session's first may be a migration's. A backend is kept for temporary tables unless such a session has had to be refused.
 func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 	const every = 250 * time.Millisecond
 	w, db := s.w, s.class.db
@@ -169,7 +169,7 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 		return true
 	}
 	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) ||
+	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || temporary && s.backend.temp.isApart() && !c.hasOthersTypes(s) && !db.pins.unforeseeable ||
 		(s.r.now < db.freshPinAt || s.pinsRoutinely(stmts)) && !temporary && (s.pinnedBefore || !c.hasOthersTypes(s)) {
 		return false
 	}

@@ -68,7 +68,7 @@ func (b *Backend) Fit(s *Session) fitness {
 	case s.pin != 0:
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
-		n.noTempSchema && b.hasTempSchema && !s.hasTempSchema, n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
+		b.temp.showsTo(s), n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
 		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.began):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:
@@ -97,6 +97,9 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 		return restartWith(needs{noTemp: true})
 	}
 	if next := s.checkTemporarySchema(stmts); next.kind != proceed {
+		return next
+	}
+	if next := s.checkText(stmts); next.kind != proceed {
 		return next
 	}
 	if next := s.checkShadowed(stmts); next.kind != proceed {
@@ -130,15 +133,9 @@ func (s *Session) changesTempBuffers(stmts []effects.Statement) bool {
 	})
 }
 
-// usesUpBackend reports whether statements make a temporary object, or may leave what nobody can name.
+// usesUpBackend reports whether statements may leave what nobody can name, or run code that makes a temporary object.
 func usesUpBackend(stmts []effects.Statement) bool {
-	const temporary = effects.Defines | effects.Acquires
-	for i := range stmts {
-		if flags := stmts[i].Flags; flags&temporary == temporary || flags&effects.Opaque != 0 {
-			return true
-		}
-	}
-	return false
+	return anyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) && !makesTempSchema(&st) })
 }
 
 // isPicky reports whether the session's request may find no backend that will do.
@@ -147,19 +144,31 @@ func (s *Session) isPicky() bool { return s.w.needs.picky() || s.seeksFresh() }
 // Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
 func (a *asker) Rate(pb *pool.Backend) int {
 	s, b := (*Session)(a), backendOf(pb)
-	if s.isPicky() && b.Fit(s) == replace {
+	switch taken := b.private && b.lastUser != s || b.temp.showsTo(s); {
+	case s.isPicky() && b.Fit(s) == replace, taken && s.w.request.Urgent && !s.w.recovered: // the latter has had one closed for it
 		return -1
+	case taken:
+		return 0
+	case b.replica || !s.likesTempSchema():
+		return a.rateWarmth(b)
+	case b.temp.exists:
+		return max(a.rateWarmth(b), pool.Best-1)
 	}
+	return min(a.rateWarmth(b), pool.Best-2)
+}
+
+func (a *asker) rateWarmth(b *Backend) int {
+	s := (*Session)(a)
 	own := s.settings.Len() > 0 || s.migrating
 	switch rating := s.spares(b); {
-	case b.private && b.lastUser != s, !b.compiled.suits(s, nil), !b.compiled.speaks(s):
-		return 0
-	case rating > 0:
-		return 1 + rating
-	case b.lastUser != s && (!a.Warm(pb) || !b.plans.suit(s)):
-		return 0
-	case own && (b.lastUser != s || s.sparing()):
+	case !b.compiled.suits(s, nil), !b.compiled.speaks(s):
 		return 1
+	case rating > 0:
+		return 2 + rating
+	case b.lastUser != s && (!a.Warm(&b.Backend) || !b.plans.suit(s)):
+		return 1
+	case own && (b.lastUser != s || s.sparing()):
+		return 2
 	}
 	return pool.Best
 }
@@ -170,7 +179,7 @@ func (a *asker) Spoils(pb *pool.Backend) bool {
 	if b.private {
 		return b.lastUser != s && !b.lastUser.closed
 	}
-	return slices.ContainsFunc(b.keptFrom, func(name string) bool { return s.settings.Has(name) && !b.knows(name) })
+	return b.temp.showsTo(s) || slices.ContainsFunc(b.keptFrom, func(name string) bool { return s.settings.Has(name) && !b.knows(name) })
 }
 
 // sparing reports whether the session has custom settings, and others have lately needed backends without some.

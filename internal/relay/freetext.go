@@ -116,11 +116,13 @@ func (s *Session) askWhatTextHolds() {
 // gotWhatTextHolds takes either answer. The proxy cannot move a channel on which the backend itself listens.
 func (s *Session) gotWhatTextHolds(role role, row *wire.Reader) {
 	w, b := s.w, s.backend
+	if role == epilogue {
+		b.temp.got(*row)
+	}
 	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
 	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
-		b.usedTemp, b.private = true, true // see noteSoil
-		s.noteTemporarySchema()
+		b.usedTemp, b.private = true, true // nothing tells what code they lead to
 	}
 	if listens || len(prepared) > 0 {
 		found = session.Unnamed

@@ -12,6 +12,7 @@ import (
 func (s *Session) Closed() {
 	s.r.now = s.r.world.Now()
 	if s.closed || !s.mayYetCommit() {
+		s.dropTemporaries()
 		s.close()
 		return
 	}
@@ -55,5 +56,6 @@ func (s *Session) mayYetCommit() bool {
 
 func (s *Session) terminate() {
 	s.client.Close()
+	s.dropTemporaries()
 	s.close()
 }

@@ -35,7 +35,7 @@ type lending struct {
 	census    *control.Census // for the next statement
 	targets   *targets
 	hiding    bool          // see lendHidden
-	signed    bool          // see signNotifications
+	signed    signature     // see signNotifications
 	permitted time.Duration // until when; see permitAlterSystem
 	alteredIn uint64        // the epoch of an ALTER SYSTEM that is not known to be carried
 }
@@ -114,7 +114,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 
 func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden effects.Needs, flags effects.Flags) bool {
 	w := s.w
-	if flags&effects.OwnTransaction != 0 && !w.inBlock() && len(stmts) == 1 {
+	if flags&(effects.OwnTransaction|effects.Unparsed) == effects.OwnTransaction && !w.inBlock() && len(stmts) == 1 {
 		needs, hidden = needs&effects.OwnPID, hidden&^effects.Notifies // it must come first in its transaction
 	}
 	met := s.met()

@@ -24,11 +24,16 @@ func (h *pinHabits) lessonDue(now time.Duration) bool {
 	return h.paidTo <= now+(pinLessons-1)*pinLessonEvery
 }
 
+// pinsForAnything reports whether statements make a temporary object, or may leave what nobody can name. Such a session's pin is no habit.
+func pinsForAnything(stmts []effects.Statement) bool {
+	return anyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) })
+}
+
 // pinsRoutinely reports whether the statements, which pin the session, may do so on any backend that would do for a block.
 func (s *Session) pinsRoutinely(stmts []effects.Statement) bool {
 	db := s.class.db
 	_, computed := db.analyzer.StoredReads()
-	return !db.pins.unforeseeable && !computed && !usesUpBackend(stmts) && !db.pins.lessonDue(s.r.now)
+	return !db.pins.unforeseeable && !computed && !pinsForAnything(stmts) && !db.pins.lessonDue(s.r.now)
 }
 
 // notePinHabits follows statements that are being sent.
@@ -41,7 +46,7 @@ func (s *Session) notePinHabits(stmts []effects.Statement, bind []byte) {
 	if readsAny && !s.hides(stmts, bind) || s.backend.compiled.dialect.hash == unknownChoice {
 		h.unforeseeable = true
 	}
-	if pins && s.pin == 0 && !usesUpBackend(stmts) && h.lessonDue(s.r.now) {
+	if pins && s.pin == 0 && !pinsForAnything(stmts) && h.lessonDue(s.r.now) {
 		h.paidTo = max(h.paidTo, s.r.now) + pinLessonEvery
 	}
 }

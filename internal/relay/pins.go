@@ -86,9 +86,7 @@ func (s *Session) setPin(pin session.Holdings) {
 	} else if s.pin != 0 && pin == 0 {
 		s.r.pinned--
 	}
-	if s.pin = pin; pin&session.TemporaryObjects != 0 && s.backend != nil {
-		s.noteTemporarySchema()
-	} else if s.backend != nil {
+	if s.pin = pin; pin&session.TemporaryObjects == 0 && s.backend != nil {
 		s.backend.plans.triggers.attached = noSettings
 	}
 }

@@ -4,24 +4,42 @@ import (
 	"slices"
 
 	"holdfast/internal/effects"
+	"holdfast/internal/replay"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
-// A statement whose code may call current_query() is sent as its client wrote it, wherever that gives the right result.
+// A message whose code may call current_query() is sent as its client wrote it, or not at all. The analysis leaves such a Query
+// nothing at which it would have to be cut. Its lastval and currval are the backend's, as they are within a function.
 
-func showsText(stmts []effects.Statement) bool {
-	return slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.ShowsText })
-}
+var (
+	errTextNeedsStandIn = explained(newError(codeUnsupported, "a statement that may call current_query() cannot use a function or view that the proxy answers for"),
+		"The statement did not run. The proxy would have to change its text, as for pg_backend_pid() or pg_stat_activity.", "Use separate statements.")
+	errTextNeedsCut = explained(newError(codeUnsupported, "a query that may call current_query() cannot be run whole"),
+		"The statement did not run. It is an EXECUTE among other statements, or may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
+)
 
-// goesAsWritten reports whether such statements, which are about to run, need no stand-ins: their backend has all of the session's sequence values.
-func (s *Session) goesAsWritten(stmts []effects.Statement) bool {
-	return showsText(stmts) && readsSequence(stmts) && s.ownsSequences() && s.sequences.AllHeld() && !s.w.values.Differs() &&
-		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 || st.Kind != effects.Plain })
+// checkText refuses statements that cannot go as they are written.
+func (s *Session) checkText(stmts []effects.Statement) step {
+	w := s.w
+	if len(stmts) == 1 && w.amongSeveral() && effects.ShowsText(s.executes(&stmts[0])) {
+		return refuseWith(errTextNeedsCut)
+	}
+	switch replaced := effects.Replaced & (s.met() | effects.ComputedNames); {
+	case !effects.ShowsText(stmts):
+	case slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs&replaced != 0 }):
+		return refuseWith(errTextNeedsStandIn)
+	case anyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
+		return refuseWith(errTextNeedsCut)
+	case len(stmts) > 1 && w.values.Keeps(), anyOf(stmts, effects.ReadsSequence) && w.values.Differs():
+		return giveUpWith(errNotReplayed(replay.ShowsGenerated))
+	}
+	return step{}
 }
 
 // rewriteToRun is rewrite for statements that are about to run.
 func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.Rewritten {
-	if s.goesAsWritten(stmts) {
+	if effects.ShowsText(stmts) {
 		return nil
 	}
 	return s.rewrite(text, stmts)
@@ -29,8 +47,32 @@ func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.
 
 // textToBind returns what the backend must parse in place of a prepared statement, or nil. kept is a replay's text, if it has one.
 func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects.Statement) []byte {
-	if kept == nil && st.Source != nil && !st.SQL && s.goesAsWritten(stmts) {
+	if kept == nil && st.Source != nil && !st.SQL && effects.ShowsText(stmts) {
 		return st.Source
 	}
 	return kept
+}
+
+// commitAsWritten returns the client's own COMMIT in place of the proxy's, if triggers are left to it.
+func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
+	if w := s.w; own == sqlCommit && w.closedBy != nil && !w.closedBy.Chain && w.leavesDeferred() && !w.amongSeveral() {
+		return s.r.control(s.commandText())
+	}
+	return own
+}
+
+// choosesIsolationAhead runs a SET TRANSACTION that begins such a Query by itself too, since what the proxy sends ahead of the whole may take
+// the block's snapshot. The server accepts the same level again after that. If it returns false, the session is parked or the request has failed.
+func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
+	w, c := s.w, &s.w.script
+	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.block || w.options == amended || w.status == wire.Failed || !startsWith(c.query, "set") {
+		return true
+	}
+	if !s.enter(c.query, nil, nil) {
+		return false
+	}
+	first := effects.Split(c.text(), s.told.Lexing, nil)[0]
+	w.options.follow(st)
+	s.run(s.r.control(c.text()[first.Start:first.End]), support)
+	return true
 }

@@ -131,6 +131,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case locksListed:
 		s.gotLocks(e, &row)
 	case holdings:
+		s.backend.temp.got(row)
 		w.gotHoldings(&row)
 	case holdingsOfText:
 		s.gotWhatTextHolds(e.role, &row)

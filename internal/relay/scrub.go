@@ -22,17 +22,7 @@ func (s *Session) noteSoil(st *effects.Statement) {
 	if st.Traits&effects.Unread != 0 || st.RunsCode && s.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
 		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen && s.unbounded(st)
 	}
-	if st.Traits&effects.MakesTemporaryFunction != 0 {
-		const most = 1000 // PL/pgSQL never frees one that it has compiled
-		s.noteTemporarySchema()
-		b.plans.temporaryFunctions++
-		b.tainted = b.tainted || b.plans.temporaryFunctions > most
-	}
-	// The server parses a statement again when a connection gets its first temporary table, and never for a later one.
-	if st.Flags&(effects.Defines|effects.Acquires|effects.Opaque) == effects.Defines|effects.Acquires {
-		b.private = true
-		s.noteTemporarySchema()
-	}
+	s.noteTemporary(st)
 }
 
 // unbounded is false for a statement that is unseen only because its code computes names or constants.
@@ -69,6 +59,7 @@ func (s *Session) scrub() {
 	b := s.backend
 	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, history{}, nil, false
 	b.checks.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
+	b.temp.changeHands()
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
 		s.run(st, prelude)

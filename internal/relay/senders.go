@@ -22,6 +22,17 @@ var sqlSign, sqlSignOff = session.Own(probe.Sign, oidText), session.Own(probe.Si
 
 var sqlSignOffWithRecord = session.Own(probe.SignOffWithRecord, oidText)
 
+var sqlSignOffAfter = session.Own(`NOTIFY "` + probe.SenderChannel + `"`)
+
+// signature is how far a transaction has got with those two.
+type signature uint8
+
+const (
+	unsigned signature = iota
+	signedOn
+	signedOffWithin
+)
+
 // signNotifications comes before each statement that may notify, since a savepoint can undo it. The server drops repeats.
 // A query would take the snapshot, so NOTIFY does it while the client could still choose an isolation level.
 func (s *Session) signNotifications(stmts []effects.Statement) {
@@ -29,8 +40,8 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 		return
 	}
 	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
-	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1
-	if w.signed = true; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
+	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1 && !anyOf(stmts, effects.Unparsed)
+	if w.signed = signedOn; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
 		s.run(sqlSign, support, pid)
 	} else {
 		s.run(s.r.control(fmt.Appendf(nil, `NOTIFY "%s", '%s'`, probe.SenderChannel, pid)), support)
@@ -39,7 +50,11 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 
 // endNotifications comes before the commit.
 func (s *Session) endNotifications() {
-	if !s.w.signed {
+	if s.w.signed == unsigned {
+		return
+	}
+	if s.w.leavesDeferred() && s.w.holdings.unsure&control.NoNotification != 0 {
+		s.w.signed = signedOn // the commit's own triggers may notify
 		return
 	}
 	if s.w.flags&effects.Deferred != 0 && !s.w.leavesDeferred() {
@@ -50,7 +65,16 @@ func (s *Session) endNotifications() {
 	} else {
 		s.run(sqlSignOff, closing)
 	}
+	s.w.signed = signedOffWithin
 	s.w.holdings.unsure |= control.NoNotification // a claim must find each commit that its hub may have heard of
+}
+
+// endNotificationsAfter follows a commit that could not have that last, before another session has the backend.
+// It gives no xid, since nothing waits for the standbys to have its own commit.
+func (s *Session) endNotificationsAfter() {
+	if w := s.w; w.signed == signedOn && (!w.commit.Failed() || w.commit.ByItself()) {
+		s.run(sqlSignOffAfter, epilogue)
+	}
 }
 
 // sender is the transaction whose notifications a hub is receiving.

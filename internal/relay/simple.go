@@ -175,7 +175,7 @@ func (s *Session) runPiece() {
 	w := s.w
 	c := &w.script
 	all, end := c.query.Statements, c.next+1
-	if c.sets != nil {
+	if c.sets != nil || c.next == 0 && effects.ShowsText(all) {
 		end = len(all)
 	}
 	for newRole := false; end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.next:end], all[end:]); end++ {
@@ -205,7 +205,7 @@ func (s *Session) runPiece() {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
+	if !s.choosesIsolationAhead(&stmts[0]) || !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.query, stmts, nil) || !s.supply(stmts) {
 		return
 	}
 	plan, ok := s.planPiece(stmts)

@@ -33,7 +33,9 @@ func (b *Backend) offer() {
 	case b.replica && !b.standby:
 		b.enter(pool.Carried) // it has been promoted, and word of that is on its way
 	default:
-		b.enter(pool.Idle)
+		if b.enter(pool.Idle); b.temp.isApart() {
+			b.r.sched.SetApart(&b.Backend)
+		}
 	}
 }
 

@@ -53,11 +53,6 @@ func (s Sequences) Away(oid uint32) bool {
 	return slices.ContainsFunc(s, func(v sequenceValue) bool { return !v.held && (v.oid == oid || v.oid == Lastval && s.Last() == 0) })
 }
 
-// AllHeld reports whether its backend holds every one.
-func (s Sequences) AllHeld() bool {
-	return !slices.ContainsFunc(s, func(v sequenceValue) bool { return !v.held })
-}
-
 // Last returns the sequence that lastval is from, or zero if that is not known.
 func (s Sequences) Last() uint32 {
 	last := slices.IndexFunc(s, func(v sequenceValue) bool { return v.oid == Lastval })

@@ -1,13 +1,13 @@
 # `current_query()` gives the proxy's text
 
-Status: partly fixed
-Cases: `audit_trigger_stores_another_query`
+Status: fixed, but for the two limits below
+Cases: `audit_trigger_stores_another_query`, `query_text_is_never_cut`
 
 **Found by** the tester of clients, a model. A trigger stores `current_query()`, and is deferred, or its statement was rewritten or is one of several in a Query. It stores other text than the client sent.
 
 **Cause.** The function returns `debug_query_string`, which is the text of the message that the backend is running. No SQL sets it. So the client's text can be had only by sending just that.
 
-**Fix.** The analysis tells which statements may call it, and those are sent as written where that is safe:
+**First fix.** The analysis tells which statements may call it, and those are sent as written where that is safe:
 
 | The backend ran | Now | Cost |
 |---|---|---|
@@ -15,7 +15,7 @@ Cases: `audit_trigger_stores_another_query`
 | A stand-in for `lastval` or `currval` | None, if the backend has all of the session's values, as it does within the transaction that drew them | A Parse for each Bind |
 | A replay's text, with a kept value or a guard | There is no such replay | 40001 at a failover, if the client has seen an id or a time that the statement made |
 
-**Left.** Each of these holds up a promise:
+**That left** these, each of which held up a promise:
 
 | The backend runs | With the client's text |
 |---|---|
@@ -23,7 +23,24 @@ Cases: `audit_trigger_stores_another_query`
 | A stand-in for a value of another backend's, or for a PID | The call fails with 55000, or gives the backend's PID. `INSERT` and then `lastval()` outside a block would fail whenever the pool is busy |
 | `COMMIT`, however the client spelt that | Only a deferred trigger sees it. The test showed this; the client's own message is not forwarded, and that was not changed |
 
-**Options that lost.** Neither was built. A namesake of the function cannot come ahead of `pg_catalog` in a trigger with a search path of its own.
-To refuse such a statement would fail each `BEGIN; INSERT ...; COMMIT` on an audited table, every time, for the sake of a column that now holds what the server did run.
+**Fix.** A message that may call it is sent as written, or refused before it runs.
 
-**Test.** `TestATriggerStoresTheTextThatItWouldDirectly` in `test/commit`. The case shows a Query in pieces, as an expected failure.
+| The message | Now | Cost |
+|---|---|---|
+| A Query that would have been cut | It is analysed as one statement, like the body of a `DO`, and so follows the rules for code | `PREPARE`, `DEALLOCATE` or `LISTEN` in it pins the session |
+| The same with transaction control, `LOCK` or `COPY FROM STDIN` | It also counts as text that the grammar refused, but pins nothing | The fleet holds replies. Its transaction gets 08007 at a failover |
+| `lastval` or `currval` of an earlier transaction | The backend's own, as within a function | 55000 if another session has drawn there since |
+| `pg_backend_pid()`, or a view that the proxy answers for; `EXECUTE` among other statements | Refused | 0A000 |
+| A `COMMIT` to which triggers are left | The client's own spelling | None |
+
+A single statement, a block of them, and a Query that needs no cut keep their marker and their replay.
+
+**Options that lost.** None was built. A namesake of the function cannot come ahead of `pg_catalog` in a trigger with a search path of its own.
+To refuse each `BEGIN; INSERT ...; COMMIT` on an audited table would fail it every time, and to treat it as unparsed text would pin its session for life.
+To analyse every such Query as code would cost Sequelize's temporary function a backend each time.
+
+**Wrong guess.** That nothing of the proxy's would take the snapshot ahead of `SET TRANSACTION ...; INSERT ...` in a block. That command is now also run by itself first, and the server accepts the same level again.
+
+**Left.** A deferred trigger of an earlier message sees `COMMIT` if the client's has `AND CHAIN`, or ends a Query that does not itself call the function. A trigger that is temporary or not yet committed is unknown to the analysis.
+
+**Tests.** The cases, and `TestATriggerStoresTheTextThatItWouldDirectly` in `test/commit`.

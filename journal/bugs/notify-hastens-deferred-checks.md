@@ -1,7 +1,7 @@
 # In a transaction that notified, what a deferred trigger deferred in turn ran at once
 
 Status: partly fixed
-Cases: `late_trigger_names_its_backend`; fixed: `notify_hastens_deferred_checks`
+Cases: `late_trigger_names_its_backend`, `notify_hastens_deferred_checks`
 
 **Found by** a tester, a model, who compared random scripts with a direct connection. It needs no fault, and commit e453cbd has it too.
 
@@ -12,7 +12,9 @@ One that inserted a child and then its parent got 23503.
 
 **Fix.** Those are left to the commit here too. No further tester has tried it.
 
-**Cost.** A notification that such a trigger sends has the backend's PID, and not the session's (`late_trigger_names_its_backend`). That is new, and the lesser harm.
+**Cost.** A notification that such a trigger sends had the backend's PID, and not the session's (`late_trigger_names_its_backend`).
+So where the commit's own triggers may notify, the last notification now follows the commit, in the epilogue. It has no xid: nothing waits for the standbys to have that commit, and a claim that
+could not find it might be given an earlier commit's copies twice. Such a transaction has no copies anyway, so a crash before the hub's next sign of life ends its listeners, as after any notifying trigger.
 
 **Open.** For other deferred triggers that command still runs under the session's `statement_timeout`, so a slow one gets 57014 where a direct commit succeeds.
 

@@ -2,8 +2,8 @@
 
 Steps: a session makes and drops a temporary function. Another begins a block on that backend, and then asks whether its own temporary schema is empty.
 Expected: it finds no such schema, as directly, or is refused.
-Today: it finds the other's.
-Cause: a comparison beside other catalogs is allowed, since drivers send those (noteListedSchemas, in internal/effects/temporary.go).
+Before: it found the other's.
+Versions: 15 and 18
 """
 
 from lib import ask, begin_write, case, refused

@@ -2,8 +2,8 @@
 
 Steps: an audit trigger stores current_query(), as the PostgreSQL wiki's does. One Query has BEGIN, an INSERT and COMMIT.
 Expected: the audit has that Query.
-Today: it has only the INSERT.
-Cause: the Query is sent in pieces, so that a marker can precede its COMMIT (internal/relay/simple.go).
+Before: it had only the INSERT, since the Query was sent in pieces.
+Versions: 15 and 18
 """
 
 from lib import case

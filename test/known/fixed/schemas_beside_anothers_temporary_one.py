@@ -2,7 +2,8 @@
 
 Steps: a session makes and drops a temporary function. Another begins a block on that backend, and then asks.
 Expected: it gets its schemas, as directly.
-Today: it gets 55000.
+Before: it got 55000.
+Versions: 15 and 18
 """
 
 from lib import ask, begin_write, case
