@@ -187,6 +187,7 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 		fmt.Println("note:    only a database host can check the servers' settings")
 		return
 	}
+	c.etcd(ctx, f, status)
 	for _, n := range status.Nodes {
 		c.directLogins(ctx, f, agents, status, n)
 		findings, err := agents.Audit(ctx, n.AgentAddr, max(f.Backends, status.Budget))

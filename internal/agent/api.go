@@ -52,7 +52,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	mux.HandleFunc(messagesPath, a.receiveMessages)
 	handle(mux, holdingPath, func(context.Context, request) (store.Holding, error) {
 		if a.embedded == nil {
-			return store.Holding{}, nil
+			return store.Holding{Record: a.store.Remember(cluster.Record{}), Absent: true}, nil
 		}
 		return a.embedded.Holding(), nil
 	})

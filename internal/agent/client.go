@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdfast/internal/agent/store"
 	"holdfast/internal/cluster"
 	"holdfast/internal/control"
 	"holdfast/internal/httpjson"
@@ -90,6 +91,25 @@ func (c *Client) callAny(ctx context.Context, path, member string) (record clust
 // Record returns the cluster's record as it is now.
 func (c *Client) Record(ctx context.Context) (cluster.Record, error) {
 	return c.callAny(ctx, recordPath, "")
+}
+
+// EtcdSeats names the voting members of the embedded etcd, if one of the nodes says, and the nodes whose member may be working.
+func (c *Client) EtcdSeats(ctx context.Context, nodes []control.NodeStatus) (seats, working []string) {
+	for _, n := range nodes {
+		var holding store.Holding
+		asking, cancel := context.WithTimeout(ctx, control.QueryTimeout)
+		err := c.call(asking, n.AgentAddr, holdingPath, nil, &holding)
+		if cancel(); err != nil {
+			continue
+		}
+		if holding.Seats != nil && (seats == nil || holding.Leads) {
+			seats = holding.Seats
+		}
+		if holding.Joined { // status says so if it is out of touch
+			working = append(working, n.Name)
+		}
+	}
+	return seats, working
 }
 
 // Switchover hands the primary's role to a standby: the named one, or any if

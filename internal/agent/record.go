@@ -41,14 +41,24 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 	}
 	a.store = store.New(ctx, config)
 	a.useRecord(a.saved.Record)
+	dir := filepath.Join(a.cfg.Dir, "etcd")
 	if self.embedsEtcd() {
 		a.embedded = store.NewEmbedded(store.EmbeddedConfig{
-			Dir: filepath.Join(a.cfg.Dir, "etcd"), Self: self.etcdPeer(), Peers: members,
+			Dir: dir, Self: self.etcdPeer(), Peers: members,
 			Listen:   store.Peer{PeerAddr: a.cfg.listenAddr(self.EtcdPeerAddr), ClientAddr: a.cfg.listenAddr(self.EtcdClientAddr)},
 			CertFile: a.certFile, KeyFile: a.keyFile, ServerName: control.ServerName, Log: a.log,
 			Ask:   a.askHolding,
 			Heirs: func() []string { return a.published.snapshot().StoreLeaders(a.cfg.Name) },
 		}, a.store)
+	} else if config.Embedded {
+		if err := store.Disown(dir); err != nil {
+			return err
+		}
+		go func() {
+			if a.store.Vacate(ctx, self.Name) {
+				a.log.Info("this node has no etcd addresses any more, and has left etcd")
+			}
+		}()
 	}
 	return nil
 }
@@ -74,8 +84,14 @@ func (m Member) etcdPeer() store.Peer {
 }
 
 func (a *Agent) askHolding(ctx context.Context, name string) (holding store.Holding, err error) {
-	i := slices.IndexFunc(a.cfg.Members, func(m Member) bool { return m.Name == name })
-	err = a.peers.client.call(ctx, a.cfg.Members[i].AgentAddr, holdingPath, nil, &holding)
+	member, _ := a.store.Remember(cluster.Record{}).Member(name) // zero for a stranger
+	if i := slices.IndexFunc(a.cfg.Members, func(m Member) bool { return m.Name == name }); i >= 0 {
+		member = a.cfg.Members[i].listed()
+	}
+	if member.AgentAddr == "" {
+		return holding, errors.New("no node is named " + name)
+	}
+	err = a.peers.client.call(ctx, member.AgentAddr, holdingPath, nil, &holding)
 	return holding, err
 }
 

@@ -66,6 +66,10 @@ type Holding struct {
 	Entering bool
 	State    State // as it last was, if its disk has stalled
 	Leads    bool  `json:",omitempty"`
+	// Seats is as Embedded.Seats gives them.
+	Seats []string `json:",omitempty"`
+	// Absent comes from an agent that embeds no etcd.
+	Absent bool `json:",omitempty"`
 }
 
 // EmbeddedConfig describes this agent's member.
@@ -114,7 +118,7 @@ const (
 // Holding describes this member's disk.
 func (e *Embedded) Holding() Holding {
 	addr, _ := os.ReadFile(e.path(usableMarker)) // absent on an empty disk
-	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load(), Leads: e.Leads()}
+	h := Holding{Record: e.store.Remember(cluster.Record{}), Entering: e.entering.Load(), Leads: e.Leads(), Seats: e.Seats()}
 	h.State, _ = e.applied.Load().(State) // unset at first
 	h.Data = string(addr) == e.cfg.Self.PeerAddr && wal.Exist(filepath.Join(e.cfg.Dir, "member", "wal"))
 	_, err := os.Stat(e.path(joinedMarker))
@@ -216,7 +220,7 @@ func (e *Embedded) checkRoom() error {
 
 // census is what the members hold, as far as their agents answer.
 type census struct {
-	members              []Peer // without the removed ones, which the configuration may still list
+	members              []Peer // without the removed ones and those that have left etcd, which the configuration may still list
 	data, joined, silent []string
 	states, leaders      []State
 }
@@ -227,8 +231,13 @@ func (c census) mostHaveLostData() bool {
 
 // survey also remembers the newest record that any member has.
 func (e *Embedded) survey(ctx context.Context) (c census) {
-	holdings := map[Peer]Holding{}
-	for _, peer := range e.cfg.Peers {
+	holdings, seats, peers := map[Peer]Holding{}, e.seats(), slices.Clone(e.cfg.Peers)
+	for _, name := range seats {
+		if !slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == name }) {
+			peers = append(peers, Peer{Name: name})
+		}
+	}
+	for _, peer := range peers {
 		holding, err := e.Holding(), error(nil)
 		if peer != e.cfg.Self {
 			asking, cancel := context.WithTimeout(ctx, time.Second)
@@ -241,7 +250,13 @@ func (e *Embedded) survey(ctx context.Context) (c census) {
 		}
 	}
 	removed := e.store.Remember(cluster.Record{}).Removed
-	c.members = slices.DeleteFunc(slices.Clone(e.cfg.Peers), func(peer Peer) bool { return slices.Contains(removed, peer.Name) })
+	c.members = slices.DeleteFunc(peers, func(peer Peer) bool {
+		// One that no longer embeds etcd is a member without data for as long as it has a seat.
+		if holdings[peer].Absent && slices.Contains(seats, peer.Name) {
+			return slices.Contains(removed, peer.Name)
+		}
+		return holdings[peer].Absent || peer.PeerAddr == "" || slices.Contains(removed, peer.Name)
+	})
 	for _, peer := range c.members {
 		holding, answered := holdings[peer]
 		if !answered {

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"holdfast/internal/agent"
+	"holdfast/internal/cluster"
+	"holdfast/internal/config"
+	"holdfast/internal/control"
+)
+
+// etcd judges the members that the embedded etcd has, which need not be those of any file.
+func (c *checklist) etcd(ctx context.Context, f *config.File, status control.Status) {
+	if f.UnderPatroni() {
+		return
+	}
+	agents, err := agent.NewClient(f.Control(slog.New(slog.DiscardHandler)))
+	if c.fail(err); err != nil {
+		return
+	}
+	seats, working := agents.EtcdSeats(ctx, status.Nodes)
+	if seats == nil { // status says so if it is down
+		return
+	}
+	var voters int
+	var zones []string
+	for _, n := range status.Nodes {
+		if !n.NoVote {
+			voters++
+		}
+		if slices.Contains(seats, n.Name) {
+			zones = append(zones, n.Zone)
+		}
+	}
+	want := config.EtcdMembers(voters)
+	idle := slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return slices.Contains(working, name) })
+	if len(seats) < want {
+		c.warn("etcd has only the members %s, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses",
+			printable(strings.Join(seats, ", ")), want)
+	}
+	if len(idle) > 0 {
+		c.warn("etcd counts %s, which does not answer; a failover needs %d of its %d members",
+			printable(strings.Join(idle, ", ")), cluster.Majority(len(seats)), len(seats))
+	}
+	for _, risk := range zoneRisks(nil, zones) {
+		if !slices.Contains(plannedRisks(f), risk) {
+			c.warn("at present, %s", risk)
+		}
+	}
+}

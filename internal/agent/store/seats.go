@@ -1,0 +1,60 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"holdfast/internal/wait"
+)
+
+// A seat is a vote in the embedded etcd. It counts towards the size of a majority whether or not anything runs in it,
+// so it must go with its node, and with that node's etcd addresses.
+
+// Seats names the voting members, as this one knows them. It returns nil unless this one works.
+// One that has never run goes by its address.
+func (e *Embedded) Seats() (names []string) {
+	if !e.Works() {
+		return nil
+	}
+	return e.seats()
+}
+
+func (e *Embedded) seats() (names []string) {
+	if etcd := e.etcd.Load(); etcd != nil {
+		for _, m := range etcd.Server.Cluster().Members() {
+			if !m.IsLearner {
+				names = append(names, cmp.Or(m.Name, m.PeerURLs[0]))
+			}
+		}
+	}
+	return names
+}
+
+// Disown marks a former member's data as lost, if there is any. The others may found etcd again without it.
+func Disown(dir string) error { return os.RemoveAll(filepath.Join(dir, usableMarker)) }
+
+// Vacate returns once etcd has no member of that name, or ctx has ended. It reports whether there was one.
+func (s *Store) Vacate(ctx context.Context, name string) (had bool) {
+	for {
+		found, err := hedge(ctx, s, func(ctx context.Context, c *clientv3.Client) (bool, error) {
+			list, err := c.MemberList(ctx)
+			if err != nil {
+				return false, err
+			}
+			for _, m := range list.Members {
+				if m.Name == name {
+					_, _ = c.MemberRemove(ctx, m.ID) // the next list tells
+					return true, nil
+				}
+			}
+			return false, nil
+		})
+		if had = had || found; err == nil && !found || wait.Sleep(ctx, retryPause) != nil {
+			return had
+		}
+	}
+}
