@@ -67,6 +67,10 @@ func (m *managed) Barrier(ctx context.Context) (control.LSN, error) {
 	return position, err
 }
 
+func waitsForRestart(setting string) control.Finding {
+	return control.Finding{Text: "the new value of " + setting + " waits for a restart"}
+}
+
 // longWrite is more than a checkpoint keeps a sound disk busy for.
 const longWrite = 10 * time.Second
 
@@ -86,8 +90,9 @@ func (m *managed) Audit(ctx context.Context, backends int) ([]control.Finding, e
 		findings = append(findings, control.Finding{Severe: true, Text: fault})
 	}
 	pending, unread := m.server.Pending(ctx)
+	findings = slices.DeleteFunc(findings, func(f control.Finding) bool { return f == waitsForRestart(postgres.PaddedSetting) })
 	for _, name := range pending {
-		findings = append(findings, control.Finding{Text: "the new value of " + name + " waits for a restart"})
+		findings = append(findings, waitsForRestart(name))
 	}
 	if m.published.snapshot().Self.Slots.Lacks {
 		findings = append(findings, control.Finding{Text: "it has no copy of a failover slot, which a failover to it would lose; holdfast status says why"})

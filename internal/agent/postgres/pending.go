@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,6 +15,9 @@ const raisedQuery = `select array(select s.name from pg_settings s join pg_file_
   where not pending_restart and f.sourcefile not like '%%/` + autoConf + `'
     and case when s.name = any ('{%s}') and f.setting ~ '^[1-9][0-9]{0,8}$' then f.setting::int > s.setting::int end)`
 
+// PaddedSetting is larger than any file says, by makeRoomForSlots. So the server's word that it waits for a restart means nothing.
+const PaddedSetting = "max_replication_slots"
+
 // Pending names the settings that wait for a restart, though the server does not know it. The agent writes its files only at a start.
 func (s *Server) Pending(ctx context.Context) (names []string, err error) {
 	text, err := os.ReadFile(s.serverPath("postgresql.conf"))
@@ -24,6 +28,13 @@ func (s *Server) Pending(ctx context.Context) (names []string, err error) {
 	defer conn.close()
 	err = conn.row(ctx, fmt.Sprintf(raisedQuery, strings.Join(slices.Collect(maps.Keys(sizes)), ",")), &names)
 	names = slices.DeleteFunc(names, func(name string) bool { return s.opts.Settings[name] != "" })
+	var slots string
+	args, unasked := s.makeRoomForSlots(ctx, s.serverArgs())
+	if err = cmp.Or(err, unasked, conn.row(ctx, "show "+PaddedSetting, &slots)); err == nil {
+		if atStart, known := strings.CutPrefix(args[len(args)-1], PaddedSetting+"="); known && atStart != slots {
+			names = append(names, PaddedSetting)
+		}
+	}
 
 	_, afterDefaults, _ := strings.Cut(string(text), "\ninclude_if_exists ")
 	written, wanted := parseOverrides([]byte(afterDefaults)), parseOverrides([]byte(formatSettings(s.chosen())))
