@@ -35,28 +35,28 @@ func (r *treeReader) readExpression() *expression {
 	return e
 }
 
-// readDefault recognizes the defaults that a Column can describe.
-func (l *loader) readDefault(tree []byte) Column {
+// readDefault recognizes the defaults that a Column can describe. If it is a currval, Sequence is what that reads.
+func (l *loader) readDefault(tree []byte) (_ Column, isCurrval bool) {
 	const longest, implicit = 4 << 10, "2" // COERCE_IMPLICIT_CAST
 	r := treeReader{text: string(tree)}
 	if len(tree) > longest || r.token() != "{" {
-		return Column{}
+		return Column{}, false
 	}
 	e := r.readExpression()
 	// An assignment makes these casts again.
 	for len(e.args) > 0 && e.fields["funcformat"]+e.fields["coerceformat"]+e.fields["relabelformat"]+e.fields["coercionformat"] == implicit {
 		e = e.args[0]
 	}
-	switch {
-	case l.builtinCalled(e) == "nextval" && len(e.args[0].datum) == 8:
-		return Column{Sequence: uint32(binary.NativeEndian.Uint64(e.args[0].datum))}
+	switch name := l.builtinCalled(e); {
+	case (name == "nextval" || name == "currval") && len(e.args[0].datum) == 8:
+		return Column{Sequence: uint32(binary.NativeEndian.Uint64(e.args[0].datum))}, name == "currval"
 	case l.makesUUID(e), e.tag == "COERCEVIAIO" && parseOID(e.fields["resulttype"]) == typeText && l.makesUUID(e.args[0]):
-		return Column{UUID: true}
+		return Column{UUID: true}, false
 	}
 	if sql := l.clockSQL(e); e.tag != "CONST" && !strings.Contains(sql, hole) {
-		return Column{Clock: sql}
+		return Column{Clock: sql}, false
 	}
-	return Column{}
+	return Column{}, false
 }
 
 func (l *loader) builtinCalled(e *expression) string {

@@ -19,6 +19,7 @@ type Column struct {
 // layout is what a replay must know of a table to give such columns their values. A table with rules has none.
 type layout struct {
 	Generated []Column `json:"g,omitempty"`
+	Currvals  []Column `json:"v,omitempty"` // the columns whose default is exactly the currval of their Sequence
 	Before    []nodeID `json:"b,omitempty"` // the functions of its BEFORE INSERT row triggers
 	Columns   []byte   `json:"m,omitempty"` // as in a unit, for an engine that has no pg_catalog. Only Generated then draws.
 
@@ -44,12 +45,15 @@ func (l *loader) generatedColumn(r row) {
 	if u == nil || u.Layout == nil {
 		return
 	}
+	list, isCurrval := &u.Layout.Generated, false
 	if column == (Column{}) {
-		column = l.readDefault(r[4])
+		if column, isCurrval = l.readDefault(r[4]); isCurrval {
+			list = &u.Layout.Currvals
+		}
 	}
 	if column != (Column{}) {
 		column.Name = r.text(1)
-		u.Layout.Generated = append(u.Layout.Generated, column)
+		*list = append(*list, column)
 	}
 }
 
@@ -173,6 +177,30 @@ func (s Scope) Target(schema, name string) *Target {
 		return nil
 	}
 	return &Target{tables[0].Layout.Generated, tables[0].Key, s.catalog, tables}
+}
+
+// DefaultsToCurrval reports whether q names a table with a default that is the currval of a wanted sequence.
+func (a *Analyzer) DefaultsToCurrval(q *Query, wanted func(sequence uint32) bool) bool {
+	for _, name := range q.Names() {
+		for _, u := range (Scope{Analyzer: a}).relations("", name) {
+			if u != nil && u.Layout != nil && slices.ContainsFunc(u.Layout.Currvals, func(c Column) bool { return wanted(c.Sequence) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ByCurrvals returns the target with the columns whose default is a currval as its Generated, or nil if there is none or its tables differ in those.
+func (t *Target) ByCurrvals() *Target {
+	if t == nil {
+		return nil
+	}
+	columns := t.tables[0].Layout.Currvals
+	if columns == nil || slices.ContainsFunc(t.tables, func(u *unit) bool { return !slices.Equal(u.Layout.Currvals, columns) }) {
+		return nil
+	}
+	return &Target{columns, t.Key, t.catalog, t.tables}
 }
 
 // TargetNamed is Target for the text of a regclass.

@@ -44,7 +44,7 @@ func (m *planner) insert(n *pg.InsertStmt, shown []*pg.Node) {
 			values = column(m.shown.rows, m.Bind, at)
 		}
 		if in.keepColumn(i, values); m.keepsTime && c.Clock != "" {
-			in.fillDefaults(i)
+			in.fillDefaults(i, c.Clock)
 		}
 	}
 	for _, i := range in.unshown { // the keys are known by now
@@ -266,9 +266,9 @@ func (in *insertion) fill(i int, sources []*source, texts []string) {
 	}
 }
 
-// fillDefaults writes out a default that reads the clock, for keepTime to find.
-func (in *insertion) fillDefaults(i int) {
-	expression := parseExpression(in.columns[i].Clock)
+// fillDefaults writes out a column's default, such as one that reads the clock, for keepTime to find.
+func (in *insertion) fillDefaults(i int, sql string) {
+	expression := parseExpression(sql)
 	for _, row := range in.rows {
 		if row[i].GetSetToDefault() != nil {
 			row[i], in.fills = clone(expression), true

@@ -31,9 +31,12 @@ func (s *Session) withGuard(rewritten, own []byte, stmts []effects.Statement, le
 	return text
 }
 
-// guardedBind is withGuard for the Bind at the cursor, which must be executed before the next.
+// guardedBind is withCurrvals and withGuard for the Bind at the cursor, which must be executed before the next.
 func (s *Session) guardedBind(rewritten []byte, stmts []effects.Statement) []byte {
 	w := s.w
+	if st := w.executing; rewritten == nil && st.Parsed != nil {
+		rewritten = withCurrvals(s, func() []byte { return boundText(st) }, stmts, st.Parsed.Lexing)
+	}
 	if w.basis.Suspects() == "" {
 		return rewritten
 	}
@@ -49,8 +52,11 @@ func (s *Session) guardedBind(rewritten []byte, stmts []effects.Statement) []byt
 	return rewritten
 }
 
-// guardedPiece is withGuard for the next statement of a Query.
+// guardedPiece is the same for the next statements of a Query.
 func (s *Session) guardedPiece(rewritten []byte, stmts []effects.Statement) []byte {
+	if c := &s.w.script; rewritten == nil && c.sets == nil && c.msg[0] == wire.Query {
+		rewritten = withCurrvals(s, func() []byte { return s.pieceText(c.next, c.next+len(stmts)) }, stmts, s.told.Lexing)
+	}
 	if s.w.basis.Suspects() == "" {
 		return rewritten
 	}

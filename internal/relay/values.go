@@ -197,3 +197,39 @@ func (w *work) rewindValues() {
 		w.values.Rewind(w.journal.Passed())
 	}
 }
+
+// withCurrvals returns the text to send for inserts whose backend lacks the currval that a column's default asks for, or nil.
+// No SQL gives a backend that, and only a call in the client's text can be given the session's. So the default is written out.
+func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, lexing effects.Lexing) (spelt []byte) {
+	w := s.w
+	if len(s.sequences) == 0 || !readsSequence(stmts) || w.values.Keeps() || effects.ShowsText(stmts) || w.query == nil {
+		return nil
+	}
+	lacked := func(oid uint32) bool {
+		return s.sequences.Has(oid) && s.sequences.Away(oid) && !slices.Contains(w.delta.Advanced, oid)
+	}
+	if !s.class.db.analyzer.DefaultsToCurrval(w.query, lacked) {
+		return nil
+	}
+	text := written()
+	scope, copied := effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()}, 0
+	for i, span := range effects.Split(text, lexing, nil) {
+		if i >= len(stmts) || setsPath(&stmts[i]) {
+			break
+		}
+		st := &stmts[i]
+		if st.Kind != effects.Plain || st.Flags&(effects.ReadsSequence|effects.Writes) != effects.ReadsSequence|effects.Writes || st.Overloads || s.unseen(st) {
+			continue
+		}
+		insert := generated.SpellCurrvals(text[span.Start:span.End], scope, func(oid uint32) bool {
+			return lacked(oid) && !slices.Contains(s.sequences.Affected(nil, st.Sequences), oid)
+		})
+		if insert != nil {
+			spelt, copied = slices.Concat(spelt, text[copied:span.Start], []byte(" "), insert), span.End
+		}
+	}
+	if spelt == nil {
+		return nil
+	}
+	return append(spelt, text[copied:]...)
+}
