@@ -63,14 +63,8 @@ const (
 	AttachesDeferred
 )
 
-// These say what a constant spells that free text may run, and that cannot be read back.
-const (
-	SpellsUnlisten Traits = AttachesDeferred >> (1 + iota)
-	SpellsOpaque          // a seed, or LOAD
-)
-
 // computesArgument is only gathered. It means that a user's function may be given a number that no numeral spells.
-const computesArgument = SpellsOpaque >> 1
+const computesArgument = AttachesDeferred >> 1
 
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
@@ -87,8 +81,8 @@ func (w *walker) noteReturning(tree *pg.Node) {
 
 // noteBody takes the text of a function or a DO block. The plans of the latter do not outlast it.
 func (w *walker) noteBody(text string) {
-	if w.Traits |= speltInConstants(w.scan(text)); w.inCatalog {
-		w.Traits |= w.catalog.bodyTraits(w.scan(text))
+	if s := w.scan(text); w.inCatalog {
+		w.Traits |= w.catalog.bodyTraits(s)
 	}
 }
 

@@ -69,6 +69,7 @@ type Backend struct {
 	seqUsed         bool
 	use             history
 	plans           codePlans
+	baseline        textBaseline
 	storing         storingKey // as of the last first write
 	storingHash     []byte     // that was kept for that
 	soiledBy        *Session   // whose code it has run since it was last scrubbed

@@ -156,6 +156,8 @@ func (s *Session) sendEpilogue() {
 		s.checkSchema(optional) // a failed block could not run it
 	}
 	s.endNotificationsAfter()
+	w.holdings.text.mirror.sendAtEnd(s)
+	w.holdings.text.watch.sendAtEnd(s)
 	s.readSettings(epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(epilogue)
@@ -241,7 +243,7 @@ func (s *Session) settle() {
 		s.sendEpilogue()
 	case w.backendStatus != wire.Idle:
 		s.stayInBlock()
-	case w.epilogue == failed && w.retries == maxRetries:
+	case w.epilogue == failed && w.retries >= maxRetries:
 		b.lose(nil)
 	case w.epilogue != sent || w.commit.Risk().Barrier: // an error has skipped it, or more has turned out to be needed
 		w.retries++

@@ -22,7 +22,7 @@ var fates = []struct {
 	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed;
 		queuing: waits arrivals; arrivals: latest; waits: waited earlier; cursor: script; portals: unnamed; txn: placing awaited live; placing: needs;
 		attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws introspection lending restoration before ending marks displacement; txn: respite;
-		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text; txn: madeEarlier`, ""},
+		tenure: dependencies comparison; dependencies: stored; introspection: tallying; ending: triggers holdings; leftBehind: copies text; freeText: watch mirror; txn: madeEarlier`, ""},
 
 	// Between transactions.
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard doom midRequest partlyDone", ""},
@@ -64,6 +64,7 @@ var fates = []struct {
 	// The transaction. A successor never replays one: it runs one again only if the client has seen none of it.
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot; doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "madeNames: made mayMake; doubts: newList", "made mayMake"},
+	{summedUp, "mirror: channels read", "doom"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
 	{summedUp, "attempt: flags delta blind opaque; judgement: relied check; leftBehind: read found cursor; freeText: found; doubts: unsettled late", "doom doomIfCommitted made mayMake drawn"},
@@ -89,7 +90,7 @@ var fates = []struct {
 		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;
-		doubts: readsComputed;
+		doubts: readsComputed; textWatch: owed lasting installs offered sown generator restore;
 		leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known unfinished within doubted messages;
 		draws: unasked byCursors unanswered unreadable drew`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

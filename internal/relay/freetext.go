@@ -14,7 +14,7 @@ import (
 
 // Free text in dynamic SQL can take a lock, make a temporary table, hold a cursor, listen or prepare, and no analysis shows it. So the epilogue
 // asks for all of those. Unless the text is in plain sight they are also asked for behind its statement, in case the backend is lost before then.
-// So are the session's statements. UNLISTEN, a seed and LOAD cannot be read back, and are found only where a constant or a parameter spells them.
+// So are the session's statements. textwatch.go finds a seed and LOAD, and textchannels.go UNLISTEN.
 
 var (
 	sqlAllHoldings   = session.Own(probe.AllHoldings)
@@ -26,6 +26,16 @@ type freeText struct {
 	ran     bool
 	unasked bool
 	found   session.Holdings // by the latest answer, whatever took them
+	watch   textWatch
+	mirror  mirror
+}
+
+// sendAhead readies the backend to show what unseen code does there. lasting is as for textWatch.
+func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
+	if s.listening != nil {
+		s.runAheadOf(stmts, func(role role) { t.mirror.sendAhead(s, role) })
+	}
+	t.watch.sendAhead(s, stmts, lasting)
 }
 
 // hidesText reports whether a statement's free text may be more than plain words and constants.
@@ -38,9 +48,11 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 	return hides
 }
 
-// readyForText comes just ahead of statements. If it returns false, the session is waiting or the request has failed.
-func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
-	var spelt effects.Traits
+// readyForText comes just ahead of statements.
+func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
+	if s.backend.plans.triggers.mayBeMet(stmts) && !s.class.db.analyzer.Builtin() {
+		s.w.holdings.text.sendAhead(s, stmts, true)
+	}
 	var texts [][]byte
 	fetches := false // from a cursor whose query may have some, or fires triggers that may
 	for i := range stmts {
@@ -56,30 +68,13 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) bool {
 		} else {
 			own = append(own, s.w.running())
 		}
-		spelt, texts = spelt|st.Traits, append(texts, own...)
+		texts = append(texts, own...)
 	}
 	if texts == nil && !fetches {
-		return true
+		return
 	}
-	for _, text := range texts {
-		spelt |= effects.SpeltInConstants(text, s.told.Lexing)
-	}
-	for value := range boundValues(bind) {
-		spelt, texts = spelt|effects.SpeltIn(string(value)), append(texts, value)
-	}
-	switch {
-	case spelt&effects.SpellsUnlisten != 0 && s.listening != nil:
-		s.refuse(errHiddenChannels)
-		return false
-	case spelt&effects.SpellsOpaque == 0:
-	case !s.w.opaque && !s.mayPin():
-		return s.take(waitUntil(forPin))
-	default:
-		s.w.opaque = true
-	}
-	s.mirrorNamedIn(texts)
-	s.watchStatements()
-	return true
+	s.mirrorNamedIn(slices.AppendSeq(texts, boundValues(bind)))
+	s.watchStatements(stmts...)
 }
 
 // mirrorNamedIn gives the backend those of the session's statements that the texts may deallocate, or prepare again.
@@ -97,8 +92,10 @@ func (s *Session) mirrorNamedIn(texts [][]byte) {
 	}
 }
 
-// watchStatements has the session's statements read back behind the text. The backend's must be doubted once that has been sent.
-func (s *Session) watchStatements() {
+// watchStatements comes ahead of statements with hidden text, or with none ahead of deferred triggers. It has the
+// session's statements read back behind the text. The backend's must be doubted once that has been sent.
+func (s *Session) watchStatements(stmts ...effects.Statement) {
+	s.w.holdings.text.sendAhead(s, stmts, false)
 	if s.w.exposed == nil { // or an earlier DEALLOCATE ALL would be covered up
 		s.ensure(sqlSentinel, support)
 	}
@@ -144,6 +141,8 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 	switch found := w.holdings.text.found; {
 	case found&outlastsRollback != 0, found != 0 && mayHaveCommitted:
 		return errHoldingLost(found)
+	case w.holdings.text.mirror.unread() && mayHaveCommitted:
+		return errHoldingLost(session.Channels)
 	case w.doubts.unsettled != "" && mayHaveCommitted:
 		return errStateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
 	case w.doubts.late && mayHaveCommitted && !w.holdings.read:

@@ -96,8 +96,10 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if w.inBlock() || !w.script.active && !anyOf(stmts, effects.OwnTransaction) {
 		s.askWhatTextHolds()
 	}
-	if w.exposed != nil && (w.inBlock() || !w.script.active) { // otherwise the epilogue is next
-		s.relistStatements(support)
+	if !w.inBlock() && w.script.active {
+		return // the epilogue is next
+	}
+	if s.relistStatements(support); w.holdings.text.watch.ask(s, support, false) || w.exposed != nil {
 		s.caughtUp()
 	}
 }

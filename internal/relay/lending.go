@@ -88,10 +88,8 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if len(s.sequences) > 0 && !s.holdsTrapped(stmts) || needs|hidden != 0 && !s.lendPIDs(stmts, bind, needs, hidden, flags) {
 		return false
 	}
-	if !s.readyForText(stmts, bind) {
-		return false
-	}
 	// Those wait until all that was sent is answered, so a step that runs again must not have sent this.
+	s.readyForText(stmts, bind)
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
 		s.exposeStatements(false, false) // it may name one of another session's
 	}

@@ -227,10 +227,14 @@ func (h *hub) ask(command string, c, answerTo *channel) {
 func (h *hub) askAll(command string, channels []string, answerTo *channel) {
 	var statements []string
 	for _, name := range channels {
-		statements = append(statements, command+` "`+strings.ReplaceAll(name, `"`, `""`)+`"`)
+		statements = append(statements, channelCommand(command, name))
 	}
 	h.asked = append(h.asked, answerTo)
 	h.session.Receive(wire.AppendText(nil, wire.Query, strings.Join(statements, "; ")))
+}
+
+func channelCommand(command, name string) string {
+	return command + ` "` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
 // notified takes a notification from the session's own backend. Only a hub's

@@ -20,6 +20,7 @@ func (b *Backend) notified(msg []byte) {
 		return
 	}
 	switch s := b.users[0]; {
+	case s.w != nil && s.w.holdings.text.mirror.repeats(msg):
 	case first && !r.frontier.Holds(r.now):
 		s.notified(msg)
 	case first && s.hub == nil && s.w != nil && s.w.pending > 0:

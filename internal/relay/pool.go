@@ -42,6 +42,9 @@ func (s *Session) ask(req pool.Request) {
 		req.Place, req.Begun = min(req.Place, s.place), true
 	}
 	req.Begun = req.Begun || s.partlyDone || s.serves != nil || w.journal.Verifying()
+	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != replace {
+		req.Backend = &b.Backend // see unmade.go
+	}
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}

@@ -135,6 +135,10 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.gotHoldings(&row)
 	case holdingsOfText:
 		s.gotWhatTextHolds(e.role, &row)
+	case channelsAfterText:
+		w.holdings.text.mirror.got(s, row.Value())
+	case modulesBeforeText, modulesAfterText, seedSown, seedSampled, seedRestored:
+		w.holdings.text.watch.read(s, e.reads, &row)
 	}
 }
 

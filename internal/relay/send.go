@@ -82,6 +82,12 @@ const (
 	sequenceAndLastval
 	holdings
 	holdingsOfText
+	channelsAfterText
+	modulesBeforeText
+	modulesAfterText
+	seedSown
+	seedSampled
+	seedRestored
 	locksListed
 	cursorRows
 	cursorScrolls

@@ -190,6 +190,9 @@ func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
 func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
 	w := s.w
 	k := &w.doubts
+	if !w.holdings.text.watch.restored(s) {
+		return false
+	}
 	if s.readDoubts(next, bind); len(k.marked)+len(k.others) == 0 || k.asked && !s.caughtUp() {
 		return !k.asked
 	}
@@ -219,6 +222,7 @@ func (s *Session) knowsWhatItMade() bool {
 		s.readValues(k.fresh, support)
 		s.readUnnamed(support)
 		s.askWhatTextHolds()
+		s.w.holdings.text.watch.ask(s, support, true)
 		s.flush()
 	}
 	k.fresh, k.unnamedUnread = nil, false

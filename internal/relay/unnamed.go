@@ -65,6 +65,15 @@ func (t *unnamedTriggers) getsOf(st *effects.Statement, w *work) []effects.Setti
 	return gets
 }
 
+// mayBeMet reports whether statements may run code through such an object.
+func (t *unnamedTriggers) mayBeMet(stmts []effects.Statement) bool {
+	attached := t.attached != noSettings
+	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+		attached = attached || st.Traits&effects.AttachesCode != 0
+		return attached && takesSnapshot(&st) && (st.RunsCode || st.Flags&effects.Defines != effects.Defines)
+	})
+}
+
 // askedNames returns that list, if there is one.
 func (s *Session) askedNames() (names []string, has bool) {
 	for _, entry := range s.unknown {
@@ -105,8 +114,8 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 			reach = t.attached
 		}
 	}
-	if st.Splices {
-		hidden := s.hidesText(st, bind)
+	hidden := st.Splices && s.hidesText(st, bind)
+	if text.watch.noteRun(st, hidden || text.ran && st.Fetches); st.Splices {
 		more := s.noteSpelt(s.w.running()) || hidden
 		for value := range boundValues(bind) {
 			more = s.noteSpelt(value) || more

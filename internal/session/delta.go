@@ -24,6 +24,7 @@ const (
 	Unlistened
 	LocalDefault // a Localized or Unsure change may have been to the default
 	LentCursors  // the proxy declared the session's kept cursors on the backend
+	Mirrored     // the proxy had the backend listen on a channel, or not, as the session does
 
 	Loans   = Lent | LentAll
 	Changed = Assigned | Localized

@@ -198,7 +198,115 @@ var readBackScripts = map[string]string{
 		d: Query select run('1; unlisten news')
 		d: Query listen news; listen sport
 		d: Query unlisten sport; select run($$abs(1), 'a load of unlistened news'$$)
-		d: ?0A000 Query select run('1; unlisten news')`,
+		d: Query select run('1; unlisten news')
+		d: Query select pg_listening_channels()`,
+	"stored text that seeds": runText + `
+		a: Query insert into t values (1, 'setseed(-0.3), random(), random()'), (2, '1; set seed = 0.7; select 1 / 0'), (3, 'random() from generate_series(1, 5000)')
+		a: Query create procedure job(n int) language plpgsql as $$ begin commit; perform run(v) from t where id = n; commit; end $$
+		a: Query begin
+		a: Run select run(v) from t where id = 1 | Run select random() | Sync
+		a: Query select random(); commit
+		b: Query begin; select txid_current() > 0
+		a: Query select random()
+		a: disconnect
+		c: Query select run(v) from t where id = 2
+		b: Query commit; begin; select txid_current() > 0
+		c: Query select random()
+		c: disconnect
+		d: Query begin; savepoint s; select run(v) from t where id = 2
+		d: Query rollback to s; select random()
+		d: Query select run(v) from t where id = 3; select random(); rollback
+		b: Query commit; begin; select txid_current() > 0
+		d: Query select random()
+		d: disconnect
+		e: Query call job(1)
+		b: Query commit; begin; select txid_current() > 0
+		e: Query select random()
+		e: disconnect
+		f: Run call job(1) | Sync
+		b: Query commit; begin; select txid_current() > 0
+		f: Query select random()
+		f: disconnect
+		b: Query commit
+		g: Run select 1 / (txid_current() * 0) | Run select run(v) from t where id = 1 | Sync
+		g: Query select run(v) from t where id = 3
+		g: Run call job(3) | Sync
+		g: Query call job(3)
+		MOVE
+		g: Query select 1`,
+	"a trigger's stored text that seeds": runText + `
+		a: Query create function late() returns trigger language plpgsql as $$ begin perform run(new.v); return new; end $$
+		a: Query create constraint trigger late after insert on t initially deferred for each row execute function late()
+		a: Query create table now (v text); create trigger now after insert on now for each row execute function late()
+		a: Query insert into t values (1, 'setseed(0.1)')
+		b: Query begin; select txid_current() > 0
+		a: Query select random()
+		a: disconnect
+		c: Query begin; insert into t values (2, 'setseed(0.2)'); set constraints all immediate; select random(); commit
+		b: Query commit; begin; select txid_current() > 0
+		c: Query select random()
+		c: disconnect
+		d: Query begin; declare c cursor for select run(v) from t where id = 1
+		d: Query fetch c
+		d: Query select random(); commit
+		b: Query commit; begin; select txid_current() > 0
+		d: Query select random()
+		d: disconnect
+		b: Query commit
+		e: Query insert into t values (3, 'random()'); insert into now values ('random()')
+		MOVE
+		e: Query select 1`,
+	"stored text that loads a library": runText + `
+		r: Query create extension pg_trgm
+		a: Query insert into t values (1, $$1; load 'auto_explain'$$), (2, $$similarity('a', 'b')$$), (3, $$1; load 'auto_explain'; select 1 / 0$$)
+		MOVE
+		a: Query select run(v) from t where id = 2
+		MOVE
+		a: Query select 1
+		r: Query select public.run(v) from public.t where id = 1
+		r: Query show auto_explain.log_analyze
+		r: disconnect
+		r: Query select public.run(v) from public.t where id = 3
+		r: Query show auto_explain.log_analyze
+		r: disconnect`,
+	"stored text that stops listening": runText + `
+		a: Query insert into t values (1, '1; unlisten news'), (2, '1; unlisten *'), (3, '1'), (4, '1; listen news'), (5, $$pg_notify('news', 'own')$$)
+		a: Query create procedure job(n int) language plpgsql as $$ begin perform run(v) from t where id = n; commit; end $$
+		a: Query listen news; listen sport
+		a: Query select run(v) from t where id = 5
+		a: Query begin; select run(v) from t where id = 2; rollback
+		a: Query begin; savepoint s; select run(v) from t where id = 2; rollback to s; commit
+		a: Query begin; select run(v) from t where id = 1; listen news; select run(v) from t where id = 3; commit
+		a: Query begin; unlisten news; select run(v) from t where id = 4; commit
+		a: Run call job(3) | Sync
+		a: Query select pg_listening_channels() order by 1
+		a: Run select run(v) from t where id = 1 | Run select run(v) from t where id = 3 | Sync
+		a: Query select pg_listening_channels()
+		a: Query notify news; notify sport
+		a: Query call job(2)
+		a: Query notify sport
+		a: Query select pg_listening_channels()`,
+	"later readers of what stored text has made": runText + `
+		a: Query insert into t values (1, reverse('edam = retal.ppa tes ;1')); create table names as select reverse('retal.ppa') as name
+		b: Query select run(v) from t
+		c: Query select run(v) from t
+		d: Query select run(v) from t
+		e: Query select current_setting(name, true), txid_current() > 0 from names
+		b: ?55000 Query select current_setting(name, true) from names
+		c: Query begin; create view mine as select current_setting('app.later', true)
+		c: ?55000 Query table mine
+		c: Query rollback
+		e: Query select current_setting('app.later', true), txid_current() > 0
+		a: Query alter table t alter v set default current_setting('app.later', true)
+		b: Query select run(1::text)
+		b: ?55000 Query insert into t values (2) returning v
+		MOVE
+		d: ?55000 Query insert into t values (3) returning v`,
+	"a transaction with stored text and a computed name": runText + `
+		a: Query insert into t values (1, reverse('edam = htob.ppa tes ;1')); create table names as select reverse('htob.ppa') as name
+		b: Query begin; select run(v) from t; select current_setting(name, true) from names; commit
+		c: Query begin; select txid_current() > 0
+		b: Query select current_setting(name, true) from names`,
 	"free text beside statements that the proxy follows": runText + `
 		a: Query prepare p as select 1; select run('abs(1)'); prepare q as select 2
 		b: Query select run('abs(1)')

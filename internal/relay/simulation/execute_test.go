@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"holdfast/internal/control"
 	"holdfast/internal/probe"
+	"holdfast/internal/seed"
 	"holdfast/internal/wire"
 )
 
@@ -353,6 +355,18 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
 	case probe.AllHoldings, probe.HoldingsSoFar:
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0), asBool(false), nil)
+	case probe.Modules, probe.Channels:
+		s.row(nil)
+	case probe.Sow:
+		value, _ := strconv.ParseFloat(string(args[0]), 64)
+		s.generator = seed.Sown(value)
+		s.row(nil)
+	case probe.Sample:
+		var row [][]byte
+		for _, value := range s.generator.Sample() {
+			row = append(row, binary.BigEndian.AppendUint64(nil, math.Float64bits(value)))
+		}
+		s.row(row...)
 	case probe.Assigned:
 		s.row(s.assigned(strings.Fields(string(args[0]))))
 	case probe.Roles:

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"holdfast/internal/control"
+	"holdfast/internal/seed"
 )
 
 // shape is a statement with # in place of its number, which is unique in a schedule.
@@ -170,6 +171,7 @@ type scope struct {
 	savepoints []state
 	advisory   []int
 	contested  int // how often it holds that lock
+	generator  seed.Generator
 }
 
 func (s *scope) setting(name string) (string, bool) {

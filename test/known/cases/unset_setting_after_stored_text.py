@@ -1,9 +1,9 @@
 """A custom setting that nothing has made reads as NULL after dynamic SQL.
 
-Steps: a function splices a condition from a table into a query. The session then reads a setting that no stored code or other client has named.
+Steps: a function splices a condition from a table into a query. Others take the idle backends, and the session reads a setting that no stored code or other client has named.
 Expected: NULL, as directly.
 Today: 55000, until the session sets it or connects again.
-Cause: free text could have made it, and no SQL lists custom settings (checkUnnamed in relay/unnamed.go).
+Cause: free text could have made it, and no SQL lists custom settings (relay/unmade.go).
 """
 
 from lib import ask, case
@@ -14,6 +14,9 @@ def steps(db):
              "CREATE TABLE filters AS SELECT '1 = 1' AS condition")
     session = db.connect()
     session.execute("SELECT look(condition) FROM filters")
+    rivals = [db.connect() for _ in range(10)]
+    for rival in rivals:
+        rival.execute("BEGIN; SELECT pg_current_xact_id()")
     got = ask(session, "SELECT current_setting('app.debug', true)")
     assert got is None, f"in place of NULL it got {got}"
 

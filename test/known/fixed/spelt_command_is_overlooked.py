@@ -4,7 +4,6 @@ Steps: a function splices a constant with such a command behind a line's comment
 With CONTROL=1 the command follows a semicolon.
 Expected: each session has what its command did, or gets an error.
 Before: they go on without the module and the seed, and the listener still hears.
-Cause: statementStart (internal/effects/giventext.go) knew neither the end of a line's comment nor a keyword of PL/pgSQL.
 """
 
 import os

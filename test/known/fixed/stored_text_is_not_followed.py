@@ -2,8 +2,8 @@
 
 Steps: a function splices its argument into dynamic SQL. Each session has it run one command from a row, and then looks for the effect.
 Expected: each finds it, or is refused.
-Today: the channel stays, and the seed and the library are lost.
-Cause: those cannot be read back, and readyForText (internal/relay/freetext.go) finds them only in constants and parameters.
+Before: the channel stays, and the seed and the library are lost.
+Versions: 15 and 18
 """
 
 from lib import ask, case, refused, value
