@@ -28,7 +28,6 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A setting's name that the server computes passes the limit of 1,024 bytes | Seen | Whether the proxy keeps it is unchecked |
 | `holdfast check` briefly reports a gap in the archive after `archive_mode` is turned on again, despite a new backup | Once | Nothing |
 | In a mixed fleet, a listener on a proxy of e453cbd was answered without its notification | Once, among five such fleets | A second try ended that listener, which is right. Whether a fleet of e453cbd alone does the same was not tried |
-| After a worker's death, a custom setting that only the lost block had made reads NULL, where PostgreSQL gives an empty string | Seen | Nothing |
 | `holdfast check` passes a `shared_preload_libraries` that is not installed | Seen | The next start fails |
 | `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Its keeper, over 3 s old, got SIGKILL, and not for lack of memory. No deadline of the kit sends that during a start. Another cluster's `KillServer` or `KillProxy` could, if an id were reused during its search of `/proc`, which took up to 0.9 s beside load. None of 300 ids that it listed had gone by then |
 | `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |

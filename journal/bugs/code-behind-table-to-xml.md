@@ -1,7 +1,7 @@
 # Code that `table_to_xml` or `ANALYZE` runs is not followed
 
 Status: partly fixed
-Cases: `analyze_hides_an_indexs_code`, `rebuild_hides_an_indexs_code`, `private_view_pins_table_to_xml`; fixed: `table_to_xml_hides_a_views_code`
+Cases: `private_view_pins_table_to_xml`; fixed: `analyze_hides_an_indexs_code`, `rebuild_hides_an_indexs_code`, `upkeep_hides_code`, `table_to_xml_hides_a_views_code`
 
 **Found by** a tester of the analysis, a model. A view's function called `setseed`, and a session read the view by `table_to_xml` or `schema_to_xml`. After a failover it went on without its seed.
 So it did after an `ANALYZE` ran such a function of an index.
@@ -12,6 +12,6 @@ So it did after an `ANALYZE` ran such a function of an index.
 
 **Cost.** One view that is not understood pins each session that calls them, whichever table it names. That holds for a view that the role may not read, and for a constant name, which the release served.
 
-**Not tried.** `ANALYZE` could count as a check of its tables. So could `REINDEX`, `CLUSTER` and `VACUUM FULL`, in which a later tester, a model, found the same loss.
+**Later.** `ANALYZE`, `VACUUM`, `REINDEX` and `CLUSTER` [follow their tables' indexes and statistics](../hidden-state.md#maintenance).
 
 **Tests.** The cases.

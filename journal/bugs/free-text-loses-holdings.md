@@ -1,7 +1,7 @@
 # Free text lost its locks and temporary tables
 
-Status: partly fixed
-Cases: `stored_text_is_not_followed`; fixed: `spelt_command_is_overlooked`, `free_text_is_not_followed`, `trigger_state_lost_with_a_commits_reply`
+Status: fixed
+Cases: `stored_text_is_not_followed`, `seed_by_unseen_code`, `hidden_text_pins_only_for_a_change`, `spelt_command_is_overlooked`, `free_text_is_not_followed`, `trigger_state_lost_with_a_commits_reply`
 
 **Found by** the tester of clients, a model. Two sessions got one advisory lock through a spliced filter, and a row for a temporary table landed in its lasting namesake. Held cursors, `LISTEN` and `PREPARE` were lost too. No fault was needed.
 
@@ -21,10 +21,12 @@ These pins are learnt afterwards, so they can exceed the limit on pinned session
 
 **At the commit.** A deferred trigger's text runs after the last question. If the commit may have survived and the epilogue is lost, the session ends with 08006.
 
-**Left.** Those three commands are missed in text that comes from a table or is computed, or in a function that the text calls. No SQL shows the seed, and a draw after the text cannot tell `setseed` from a call of `random`. Nor does any list the loaded libraries.
+**Left at first.** Those three commands are missed in text that comes from a table or is computed, or in a function that the text calls. No SQL shows the seed, and a draw after the text cannot tell `setseed` from a call of `random`. Nor does any list the loaded libraries.
 So only a pin for every such text would do, which [was tried, and broke ordinary work](state-that-is-not-read-back.md). To find an `UNLISTEN`, the backend would have to listen on the session's channels through the commit, and its notifications be merged with the hub's. That was not built.
 
 A later tester, a model, found that a constant's `UNLISTEN`, `SET seed` or `LOAD` was also missed behind a `--` comment, or behind `BEGIN` in a `DO`. `effects/giventext.go` now knows both, and `THEN`, `ELSE` and `LOOP`.
 At first those words counted anywhere, and the next tester's "mute them, then unlisten later" was refused. They now count only in a value that has `END` or a comment behind a semicolon.
 
 **Test.** The scripts on free text of `TestStateIsReadBackOrItsUseFails`, `TestFreeTextLosesNothingUntoldWithItsBackend`, and the cases.
+
+**Later.** The search is gone, and [all three are proved from the backend](../hidden-state.md).

@@ -9,3 +9,5 @@ Status: fixed
 **Fix** (`loneConstant` in `effects/giventext.go`). It is not the command if a word follows the constant, or a digit the dollar sign. A value that is a whole `LOAD` command, or its start, still pins.
 
 **Test.** `TestLoadIsSpeltByTheCommandAndNotByProse`.
+
+**Later.** That search and its test [are gone](../hidden-state.md).

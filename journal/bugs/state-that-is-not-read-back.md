@@ -1,7 +1,7 @@
 # Some state was not read back, or was known late
 
 Status: open
-Cases: `unspelt_setting_with_a_later_reader`, `revoked_set_config`; fixed: `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
+Cases: `revoked_set_config`; fixed: `unspelt_setting_with_a_later_reader`, `setting_by_stable_c_code`, `real_setting_from_a_table`, `domain_changed_without_the_trigger`, `kept_cursor_just_after_a_reload`
 
 **Found by** the developers, as what their fixes leave. The tester of session state, a model, reproduced each.
 
@@ -26,3 +26,5 @@ A custom setting is lost if no text spells it and its first reader is stored lat
 - To pin the session. Each caller of a function with computed free text then keeps a backend for life. The same migration's session ended at a failover.
 
 A third was only argued: to refuse the reader if a backend that ran the text knows the name, which even a scrub leaves there. Those backends may be gone by then, and the same choice then returns.
+
+That third one, with a refusal where it proves nothing, [is what was built later](../hidden-state.md#custom-settings).

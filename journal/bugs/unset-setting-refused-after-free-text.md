@@ -15,3 +15,5 @@ And `LIKE` or a column's new name leads to no code if the table's columns and in
 **Options that lost.** Both were only argued. To let the read through brings back a wrong answer, which is worse. To ask the backends that ran the text needs them to be alive and free.
 
 **Test.** "free text that is in plain sight" and the script on a staging table, of `TestStateIsReadBackOrItsUseFails`. The open case is an expected failure in `test/known`.
+
+**Later.** [The backend is asked](../hidden-state.md#custom-settings) if one has run all of the session's hidden code. Readers that are stored later are no longer let through.
