@@ -1,7 +1,7 @@
 # A statement could send another server rows that a failover then lost
 
-Status: partly fixed
-Cases: `dblink_sends_unsafe_rows`, D17, `copy_passes_on_a_lost_commit` (open)
+Status: fixed
+Cases: `dblink_sends_unsafe_rows`, D17, `copy_passes_on_a_lost_commit`
 
 **Found by** the developers, and since reproduced. Under a flood of single writes, a statement copied a table by dblink. After a failover the cluster lacked 23 of those rows.
 
@@ -11,6 +11,6 @@ Cases: `dblink_sends_unsafe_rows`, D17, `copy_passes_on_a_lost_commit` (open)
 
 **Cost.** Each such transaction pays a round trip to the agent, and in `async` the closing of the mode. A cluster that uses foreign tables all the time stays in `sync`.
 
-**Not covered.** A commit whose wait somebody cuts short while the statement runs. To keep the two kinds of exposure apart would have a signal wait for the very statement that it is meant for.
+**Later** such a statement came to [take turns](../sending-and-skipping.md) with any that may turn `synchronous_commit` off. It does not with a signal, which would wait for the very statement that it is meant for; the gate keeps that from ending a wait.
 
 **Test.** `TestCommitsWaitForAsLongAsAStatementSends` in `internal/control`, and `TestAStatementThatSendsWaitsForEveryCommitToWait` in `internal/relay`.

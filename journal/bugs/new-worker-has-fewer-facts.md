@@ -15,7 +15,7 @@ A terminated DELETE ran again, 57P03 came after 17 s, and the write of a client 
 | The backend of a transaction with no commit under way | It is kept, and both recoveries call `Session.fence` first. Nothing runs again without that |
 | What a commit does to reported settings | Both use `parametersIfCommitted` |
 | Statements that `PREPARE` or `DEALLOCATE` changed ahead of an 08007 | They are lost state, and the session ends with 08006. A failover had the same mistake |
-| How the backend ended | A write gets 40001 if the dead worker's last turn was over 3 s ago |
+| How the backend ended | At first a write got 40001 if the dead worker's last turn was over 3 s ago. Now the agent is asked about terminates in all of that time, and the write runs again if there was none (`hung_worker_fails_an_unanswered_write`) |
 | The request's waits, and the block's start | They are kept by the host's clock. A waiting request is checkpointed four times a second |
 | A client that has hung up | Its connection stays open and kept while its input may yet commit, and can be taken over half closed |
 
@@ -23,7 +23,7 @@ A terminated DELETE ran again, 57P03 came after 17 s, and the write of a client 
 
 The first fix also let the inherited wait take the second that a new worker gets to reach an agent. A worker that took 5 s to start then gave 08007 at once.
 
-**Cost.** One call to the agent for each interrupted transaction that is more than a lone read, and 40001 for writes after a hang. A checkpoint of a session at work reads the clock; that was not measured.
+**Cost.** One call to the agent for each interrupted transaction that is more than a lone read. A checkpoint of a session at work reads the clock; that was not measured.
 
 **Not covered.** [Why a backend ended still dies with a worker](facts-that-die-with-a-worker.md).
 

@@ -11,13 +11,12 @@ Cases: `triggers_notification_ends_listeners` (open)
 | Notifies, and later rolls back to a savepoint | Any `ROLLBACK TO` gave the copies up | Fixed if the savepoint is younger than every notification |
 | Rolls back a notification | The same | Still 08006 |
 | Notifies from a trigger, a function or a computed payload | Nothing outside the backend knows the payload before the commit | Open |
-| Is an automatic `ANALYZE`, or a direct connection's | It has no marker | Open |
+| Is an automatic `ANALYZE` | It has no marker | [Fixed](../autovacuum-and-claims.md) |
+| Is a direct connection's | The same | Still 08006 |
 
 **Why the rest stays.** PostgreSQL logs no notification, and has no function that lists a transaction's pending ones. They reach a listener only after the commit has waited for the standbys, so there is always
 a time in which the commit survives and its payloads do not. A copy would need the user's stored code to call another function than `pg_notify`, which `NOTIFY` and `pg_catalog.pg_notify` would pass by.
 To go on without one would hide a missed notification.
-
-An automatic `ANALYZE` can be told by its rows, which are all in `pg_statistic`. But a direct `ANALYZE t; NOTIFY c` leaves the same records, so that is no proof.
 
 **Limit.** A role that has learnt one of its own sealed copies can write it again from another database, and so repeat its own notification at a failover. A database whose name is not ASCII still needs rows.
 

@@ -1,7 +1,7 @@
 # Pipelined requests each waited 10 s for a primary
 
 Status: partly fixed
-Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (open), `request_behind_a_backlog_refused_early` (open)
+Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait`, `request_behind_a_backlog_refused_early` (open)
 
 **Found by** the tester of the core, a model. With no primary, three requests that were sent together got 57P03 after 9.5, 19 and 28.5 s. Commit e453cbd does the same.
 
@@ -9,7 +9,9 @@ Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait` (op
 
 **Fix.** A session notes when its unread input came, to within 0.25 s. A request whose turn comes during an outage starts with the part of that outage that it has already waited, and is refused at once if that was all of its time.
 
-Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool. A new worker counts the later requests' waits from its own start.
+Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool.
+
+**A new worker** counted the later requests' waits from its own start. A checkpoint now has the outage and the times at which the waiting input came, but only once that outage has lasted 0.25 s. `TestPipelinedRequestsWaitTogetherAcrossWorkers` shows it.
 
 **A long pipeline** still waited anew for each 256 KiB, as `long_pipeline_waits_in_turn` of a later tester, a model, showed. The session stops reading there, and dated the rest by when it read it.
 In an outage it now dates all input by when it stopped, until the socket is empty. That takes a system call for each of those reads.

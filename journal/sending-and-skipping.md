@@ -1,0 +1,20 @@
+# Statements that send rows elsewhere, and commits that skip the standbys
+
+**Problem.** `copy_passes_on_a_lost_commit`: a `DO` block turned `synchronous_commit` off and committed. Another session exported the row by `COPY TO PROGRAM`, and a failover lost it.
+A proxy can hold replies, but not what a statement sends by itself. Of eight ways to turn the setting off, four lost a row on ea48181: a plain `SET LOCAL`, a computed name, free text, and free text in an earlier statement of a pinned session.
+
+| Option | Verdict |
+|---|---|
+| Keep the setting from being changed | Any role may set it, and PostgreSQL has no hook between a procedure's `SET` and its `COMMIT` |
+| Keep senders from every exposure | A signal would wait for the statement that it is meant for, and every procedure that commits would wait for every foreign table |
+| Keep them only from a change that the analysis sees | Free text passes it by |
+| Keep them from whatever may change it | Code that cannot be read may both send and skip, so no two such procedures could run together. Parallel batch jobs would get 57P03 |
+| **The same, but unread code is not at odds with unread code** | Chosen. What is left takes hidden text on both sides |
+
+None of these was timed. The agent grants the two kinds of exposure in the order of their coming, so neither starves. A backend that has a turn passes those who wait, since they may be waiting for it.
+A statement that is of both kinds takes the turn for both at once; with two requests, two such statements each got one and would have waited for the other.
+The first sender after a skipping commit also waits for a barrier, since that commit can be over and still unsafe.
+
+**Cost.** A procedure that commits and splices free text waits for open transactions on foreign tables, and they for it, and either gets 57P03 after 9.5 s. Nothing else pays.
+
+**Left.** On a server without the gate, a cancelled wait can still be passed on.
