@@ -146,23 +146,50 @@ func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
 }
 
 // The backend then has a temporary schema, so the server would not parse a statement again for a later session's first temporary table.
-func TestATemporaryFunctionLeavesItsBackendToOthers(t *testing.T) {
+func TestATemporaryFunctionLeavesItsBackendToThoseWhoMakeOne(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 1)
 		pgtest.Exec(t, dsn, "create table t (id int primary key); insert into t values (1)")
 		const attempt = `Query create or replace function pg_temp.attempt(out made t, out problem text) returns record language plpgsql as $$ begin insert into t values (@) returning * into made; ` +
 			`exception when unique_violation then get stacked diagnostics problem = pg_exception_detail; end $$; select * from pg_temp.attempt(); drop function if exists pg_temp.attempt()`
+		const backendPort = "select inet_client_port() from txid_current()"
 		backends := map[string]bool{}
-		for _, id := range []string{"1", "2", "1 / 0", "3"} {
-			p := connectPair(t, dsn, cluster.PrimaryNode(t).DSN)
+		var pairs []pair // a login needs a backend that has none
+		for range 4 {
+			pairs = append(pairs, connectPair(t, dsn, cluster.PrimaryNode(t).DSN))
+		}
+		pairs[0].agree(t, strings.ReplaceAll(attempt, "@", "1"))
+		for i, id := range []string{"1", "2", "1 / 0", "3"} {
+			p := pairs[i]
 			p.agree(t, "Query begin | "+strings.ReplaceAll(attempt, "@", id)+" | Query rollback", strings.ReplaceAll(attempt, "@", "1"))
-			backends[pgtest.Exec(t, dsn, "set holdfast.pids = backend", "select pg_backend_pid() from txid_current()")[0]] = true
+			backends[p.proxied.Exec(t, backendPort)[0]] = true
 		}
 		if len(backends) != 1 {
 			t.Errorf("the sessions used %d backends", len(backends))
 		}
+
+		// Sessions that make one late in a block soon stop costing a backend each. One that has none is then still shown none.
 		const count = "Bind - s | Execute - | Sync"
+		last := ""
+		testkit.Eventually(t, "a session gets the backend of the last", func() error {
+			client := pgtest.Connect(t, dsn)
+			defer client.Close()
+			before := last
+			client.Exec(t, "begin")
+			last = client.Exec(t, backendPort)[0]
+			client.Exec(t, strings.TrimPrefix(strings.ReplaceAll(attempt, "@", "1"), "Query "), "commit")
+			if last != before {
+				return fmt.Errorf("it has %s after %s", last, before)
+			}
+			return nil
+		})
+		asker := pgtest.Connect(t, dsn)
+		asker.Exec(t, "begin", "insert into t values (4)")
+		if replies, err := asker.Do("Query select from pg_namespace n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()"); err != nil || replies.Failure() != "ERROR 55000" {
+			t.Errorf("got %v, %v", replies, err)
+		}
+		asker.Exec(t, "rollback")
 		connectPair(t, dsn, cluster.PrimaryNode(t).DSN).agree(t, "Parse s select count(*) from t, txid_current() | Sync", count, "Query create temp table t (id int)", count)
 	})
 }
