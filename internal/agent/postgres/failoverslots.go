@@ -47,8 +47,11 @@ select array(select slot_name from wanted),
        (select count(pg_replication_origin_drop(roname)::text) from ` + listed + ` where roname not in (select entry from wanted)),
        (select count(pg_replication_origin_create(entry)) from wanted where entry not in (select roname from pg_replication_origin))`
 
+	// From PostgreSQL 19 on, the last slot's drop ends decoding. A standby's copy is then invalid, and cannot be dropped until there is another slot.
+	decodesNow = `current_setting('effective_wal_level', true) is distinct from 'replica'`
+
 	slotStateQuery = `select ` + logicalslot.Possible + `, pg_is_in_recovery(),
-  exists (select from pg_replication_slots where failover or synced and pg_is_in_recovery())
+  exists (select from pg_replication_slots where failover or synced and pg_is_in_recovery()) and ` + decodesNow + `
   or exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot '))`
 )
 

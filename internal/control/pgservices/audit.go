@@ -68,7 +68,7 @@ from pg_stat_replication r where sync_priority > 0 and not exists (select from p
 union all
 select false, format('a failover does not carry the logical replication slot %s over; that takes its option failover, '
   'and PostgreSQL 17.7, 18.1 or later run by Holdfast''s own agents', slot_name)
-from pg_replication_slots where slot_type = 'logical' and not temporary
+from pg_replication_slots where slot_type = 'logical' and not temporary and current_setting('effective_wal_level', true) is distinct from 'replica'
   and not exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot ') and split_part(roname, ' ', 4) = slot_name)`
 
 // auditedDatabases bounds the databases that an audit enters.

@@ -12,6 +12,8 @@ from lib import Hosts, background, case, value, wait_for
 
 STATE = """SELECT (SELECT count(*) FROM "Cache") || relpersistence::text FROM pg_class WHERE relname = 'Cache'"""
 LARGE = "CREATE UNLOGGED TABLE large WITH (fillfactor = 10) AS SELECT repeat('x', 500) FROM generate_series(1, 33000)"  # a page a row
+UNFIT = """CREATE UNLOGGED TABLE unfit AS SELECT 0 AS n; CREATE FUNCTION f(n int) RETURNS int IMMUTABLE RETURN n + 1;
+CREATE INDEX ON unfit (f(n)); CREATE OR REPLACE FUNCTION f(n int) RETURNS int IMMUTABLE RETURN 1 / n"""
 
 
 def steps(db):
@@ -49,10 +51,10 @@ def steps(db):
     hosts.power_on(*db.nodes)
     primary = ready()
     db.server().execute(f'DROP TABLE large; {LARGE}; INSERT INTO "Cache" VALUES (7)')
-    db.server().execute("CREATE UNLOGGED TABLE shape AS SELECT 1; CREATE TABLE shaped (s shape)")
+    db.server().execute(UNFIT)
     hosts.agents[primary].terminate()
     code, log = hosts.agents[primary].wait(), (db.root / f"{primary}.log").read_text()
-    assert code == 1 and all(f"public.{name} in the database app" in log for name in ("large", "shape")), f"the agent has ended with {code}: {log[-500:]}"
+    assert code == 1 and all(f"public.{name} in the database app" in log for name in ("large", "unfit")), f"the agent has ended with {code}: {log[-500:]}"
     hosts.power_on(primary)
     ready()
     wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
