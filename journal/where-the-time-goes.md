@@ -5,3 +5,55 @@
 The main job is 40,000 sessions through 12 proxies onto 400 backends of 1+6 servers, at 60,000 transactions a second, through a crash of the primary.
 On one machine of 32 cores its clients, proxies and servers take each other's cores, so waits there say little. With a machine for each: which of them are busy, with what, who waits for whom, and who is last after a crash?
 The smallest fleet of that size is [the one used before](fleet-at-peak.md).
+
+## The run
+
+[`experiments/fleet`](../experiments/fleet), on 25 virtual machines: seven servers of 8 cores, twelve proxies of 2 and six load generators of 4. PostgreSQL 18 in three zones, a million rows of 600 bytes, commit 432fa7d8.
+Each figure is of one run. The network is a tunnel that uses each machine's own cores, and the machines differ in speed by up to a factor of 2. No run broke a promise other than the 10 s limit.
+
+The job is the drill's plain mix at 60,000 a second for 18 s, of which 15% write, with a crash after 6 s. **It is not carried.**
+
+| | Measured | The limit | How the limit is counted |
+|---|---|---|---|
+| Served a second | 45,657, and 87,867 requests were refused | 60,000 | The schedule. 9,000 writes a second take 5 of the primary's 8 cores on direct connections, by an earlier measurement, and reads have six standbys |
+| A request before the crash: typical; slowest 1% | 2.1 s; 18 s | 4 ms; about 20 ms | Two round trips of 2 ms for a read, and one more for each statement of a block and for the standbys |
+| The longest wait across the crash | 24 s | About 0.15 s | Until every proxy may send other work, in the light run below |
+
+| Phase, in ms after the crash | Half of the 12 proxies | 90% | The last | The same at 5,000 a second and 6,666 sessions |
+|---|---|---|---|---|
+| Has heard of the winner | 142 | 154 | 163 | 56, 57, 58 |
+| May send requests | 291 | 306 | 345 | 119, 121, 121 |
+| The replays are over | 1,064 | 1,092 | 1,144 | 137, 139, 145 |
+| Has no backlog | 20,726 | 21,989 | 22,921 | 167, 277, 295 |
+
+| Cores, for 5 s before the crash | Computing | Sending: the tunnel | Waiting for disks | Withheld by the host | Idle |
+|---|---|---|---|---|---|
+| The primary, of 8 | 3.6: server 2.9, agent 0.45, WAL senders 0.24. Another 1.2 are in the kernel or in short processes | 1.75 | 0.02 | 0.1 | 1.25 |
+| A standby, of 8 | 0.5 to 1.2 | 0.8 | 0.03 to 0.09 | 0 to 0.7 | 5.0 to 6.2 |
+| A proxy, of 2 | 0.4 to 0.8 | 0.6 to 0.8 | 0 | 0 to 0.26 | 0.4 to 0.9 |
+| A load generator, of 4 | 0.8 | 1.1 | 0 | 0 to 0.4 | 2 |
+
+| The primary's 312 backends | Wait for a proxy or its client | For the standbys | Light locks | Disk | Row locks | Run | Idle |
+|---|---|---|---|---|---|---|---|
+| Mean of 20 samples | 187 | 27 | 26 | 24 | 4 | 9 | 32 |
+
+**Why the last were last.** There is hardly a tail: each phase ends within 13% of its 90% mark, and the last proxy is one of those with the most sessions. All wait for the same thing.
+The backlog is from before the crash, and ends only because the load does.
+
+**What stands in the way.** The primary's line. Three of its backends in five wait for a trip to a proxy, while its cores are 84% busy and the standbys' are mostly idle.
+So both remedies apply: less for the primary to do for each write, and fewer trips while a backend is held. The replays then hold other work for 0.7 s, which alone misses the aim of 0.5 s.
+
+## Beside ea48181
+
+The same machines, 40,000 sessions, and two crashes 12 s apart. The primary was not always the same machine.
+
+| Load | Commit | Before the crash, ms: typical; slowest 1% | Longest waits, s | Refused | Rescued |
+|---|---|---|---|---|---|
+| Plain, 30,000 a second | ea48181 | 194; 12,660 | 28.5, 19.1 | 28,856 | 20,386 of 20,398 |
+| | 432fa7d8 | 99; 8,572 | 24.8, 18.4 | 25,588 | 14,857 of 14,869 |
+| `app`, 4,800 a second | ea48181 | 30; 185 | 15.5, 11.6 | 382 | 863 of 868 |
+| | 432fa7d8 | 240; 791 | 8.1, 4.0 | None | 908 of 912 |
+
+Half the rate overloads the primary's line just the same, so the limit here is under 4,500 writes a second.
+
+A wrong guess: 25 s would do for 40,000 logins. They took 30 s, so five of six load generators gave up, and the light run above is what the sixth did.
