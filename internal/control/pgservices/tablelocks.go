@@ -20,8 +20,8 @@ func (s *Services) WaitingForTables(ctx context.Context, pids []uint32) (n int, 
 
 // lockWaitsQuery scans pg_locks only if somebody waits.
 const lockWaitsQuery = `with waiter as materialized (
-  select pid, xact_start from pg_stat_get_activity(null) where backend_type = 'client backend' and wait_event_type = 'Lock')
-select pid, (waitstart - xact_start <= greatest('1 s', now() - waitstart)) is true
+  select pid, query_start from pg_stat_get_activity(null) where backend_type = 'client backend' and wait_event_type = 'Lock')
+select pid, (waitstart - query_start <= greatest('1 s', now() - waitstart)) is not false
 from waiter join pg_locks using (pid) where not granted and exists (select from waiter)`
 
 // LockWaits implements server.LockWatcher.
