@@ -41,11 +41,19 @@ func TestATriggerStoresTheTextThatItWouldDirectly(t *testing.T) {
 		}
 
 		plain, shown := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.DSN(0))
-		plain.Exec(t, "begin", "insert into items values (7)")
+		plain.Exec(t, "begin", "insert into items values (1007)", "set local work_mem = '5MB'; insert into items values (1008)")
+		whole := pgtest.Connect(t, r.DSN(0))
+		whole.Exec(t, "begin; insert into items values (1009); commit; begin; insert into items values (1010)")
 		shown.Exec(t, "select setval('orders_id_seq', 100)", "begin", "insert into orders default values returning id")
 		pgtest.Exec(t, r.DSN(0), "select nextval('orders_id_seq')")
 		r.KillPrimary(t)
 		interrupted{want: replayed}.finish(t, plain)
 		interrupted{want: notReplayed}.finish(t, shown)
+		if replies, _ := whole.Do("Query commit"); !strings.HasSuffix(replies.Failure(), "08007") {
+			t.Errorf("a Query that has committed by itself got %v", replies)
+		}
+		if got := pgtest.Exec(t, r.DSN(0), "select id from items where id > 1000 order by id"); !slices.Equal(got, []string{"1007", "1008", "1009"}) {
+			t.Errorf("the table has %v", got)
+		}
 	})
 }
