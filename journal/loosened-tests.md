@@ -142,7 +142,7 @@ A reviewer of the tests, a model, gave the verdicts from here on.
 | `write_then_reset_lost_at_a_workers_death` was deleted with its fix | Narrower | A test in `internal/netloop` has its place, with no real server. The case passed when it was run again, five times of five, but needs a new worker within 3 s |
 | The relay's simulation allows a fault's errors after a worker's death, and 1.1 s for each successor's verdict | As strict | Only its new runs kill workers. That second can take a request past its 10 s, as [the fix's entry](bugs/checkpoint-omits-session-state.md) says |
 | The tests of trials, of holes in the archive and of plain `SELECT`s | Stricter | They only gain checks |
-| [pgx's six timed tests](bugs/pgx-timers-beside-their-neighbours.md) are judged apart from its others, and the cluster is in memory | Narrower | Their limits are the same, and no promise gives those beside other work. But their checks of cancels and terminations now count only in the quiet run. Beside the others, 08P01, 26000, 42P05 and XX000 count again. Any other failure there could be a delay's |
+| [pgx's six timed tests](bugs/pgx-timers-beside-their-neighbours.md) were judged apart from its others, and the cluster is in memory | Restored | They run with their neighbours again, under pgx's own limits. The cluster stays in memory, since the yardstick has fsync off |
 | `table_lock_under_a_burst` gave way to a test in `internal/pool` | Narrower | That has no real agent or lock, so CI does not show that the answer comes in time. It adds a table that is not locked. The case passed five times of five on a loaded machine, but rests on 50 ms |
 | The mock agents of `internal/pool` and `internal/relay` say that no backend waits for a table, where they were silent | As strict | No check changed. A real proxy always gets an answer, and takes a failed call for the same one. A slow answer is no longer simulated |
 | `TestCommitsLeavesOutNothingThatHasCommittedOrStillMay` signs its markers | As strict | It imitates today's proxy, with the same checks. `TestCommitsKeepsUnsignedLinesApart` has unsigned ones |
@@ -236,7 +236,7 @@ Judged by a reviewer of the tests, a model.
 
 | Change | Verdict | Why |
 |---|---|---|
-| `audit_trigger_stores_another_query` now sends one Query with a `COMMIT` | As strict on what is left | Its two old forms are in `test/commit/querytext_test.go`. A `lastval` of an earlier transaction is in the README, and in no case |
+| `audit_trigger_stores_another_query` now sends one Query with a `COMMIT` | As strict on what is left | Its two old forms are in `test/commit/querytext_test.go`. A `lastval` of an earlier transaction is in `query_text_is_never_cut` |
 | `cast_changed_without_the_trigger`, `commits_omits_a_pipelined_write`, `commits_omits_a_write_behind_vacuum` | Stricter | They keep the old form and its check, and add others |
 | `slow_commit_outlives_its_08007` | Stricter | It demands 08007, the end of each backend and no row, for three forms. It allows 30 s for the end, where the old one freed the lock at once |
 | `alter_system_outwaits_its_permit` | Stricter | It now requires that direct statements are barred |

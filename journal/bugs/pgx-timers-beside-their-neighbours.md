@@ -35,3 +35,6 @@ On a large machine the cluster is now in memory, as the yardstick has fsync off.
 
 **Test.** Ten runs of the six, two at a time on six cores: the table took at most 95 ms of its 500, the read 281 of its 600, and the cancelled reads 76 of their 1,000. No read ran twice.
 On starved cores [they still fail](../open-leads.md#tests-that-lack-their-20-runs), so nothing may run beside them.
+
+**Undone.** Backends are now [reused for temporary tables](../temporary-schemas.md), and the six run with their neighbours again. In one run on PostgreSQL 15 and four busy cores the suite needed 108 replacements, mostly after DDL, and never spent the allowance.
+The second cause stands: DDL can have a replica's read run twice.

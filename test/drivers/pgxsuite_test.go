@@ -31,20 +31,6 @@ var knownDifferences = slices.Concat(tooLong, []string{
 // tooLong are the known differences that would take minutes, and so are not run through a proxy.
 var tooLong = []string{"pgx.TestListenNotifyWhileBusyIsSafe"}
 
-// timed are the tests that give a statement a second or less. They are judged by a run of their own, since a proxy is meant to make
-// a statement wait beside the others: those use up more backends than it replaces, and their DDL has reads on replicas run again.
-var timed = []string{
-	"pgconn.TestCancelRequestContextWatcherHandler",
-	"pgconn.TestConnCopyFromConnectionTerminated",
-	"pgconn.TestDeadlineContextWatcherHandler",
-	"pgx.TestPrepareHandlesTimeoutBetweenParseAndDescribe",
-	"pgx.TestPrepareWithDigestedNameHandlesTimeoutBetweenParseAndDescribe",
-	"pgx.TestSendBatchHandlesTimeoutBetweenParseAndDescribe",
-}
-
-// noDelayExplains matches the errors that count against a timed test even beside the others: a broken protocol, a statement that is lost or left over, or a crash.
-var noDelayExplains = regexp.MustCompile(`(SQLSTATE |")(08P01|26000|42P05|XX000)\b`)
-
 // What pgx's own set-up script creates, less the roles for kinds of login that the run does not use.
 var pgxSetup = []string{
 	"create extension hstore; create extension ltree; create domain uint64 as numeric(20,0)",
@@ -131,33 +117,15 @@ func buildPgxSuite(t *testing.T, tests map[string][]string) map[string]string {
 	return programs
 }
 
-// runPgxSuite runs the timed tests, and then the whole suite, in which they may run out of time.
+// runPgxSuite runs the packages side by side, as "go test ./..." would.
 func runPgxSuite(t *testing.T, programs map[string]string, tests map[string][]string, dsn string, omit ...string) map[string]outcome {
 	pgtest.Exec(t, dsn, pgxSetup...)
-	apart := runPackages(t, programs, tests, dsn, func(name string) bool { return slices.Contains(timed, name) })
-	if len(apart) != len(timed) {
-		t.Fatalf("of the timed tests, only %v ran", slices.Sorted(maps.Keys(apart)))
-	}
-	outcomes := runPackages(t, programs, tests, dsn, func(name string) bool { return !slices.Contains(omit, name) })
-	for name, alone := range apart {
-		if beside := outcomes[name]; beside.action != "fail" || !noDelayExplains.MatchString(beside.output) {
-			outcomes[name] = alone
-		}
-	}
-	return outcomes
-}
-
-// runPackages runs the chosen tests with their packages side by side, as "go test ./..." would.
-func runPackages(t *testing.T, programs map[string]string, tests map[string][]string, dsn string, chosen func(name string) bool) map[string]outcome {
 	env := append(os.Environ(), "PGX_TEST_DATABASE="+keywords(t, dsn), "PGX_TEST_TCP_CONN_STRING="+keywords(t, dsn),
 		"PGX_TEST_SCRAM_PASSWORD_CONN_STRING="+keywords(t, pgtest.As(t, dsn, "pgx_scram")))
 	var running sync.WaitGroup
 	reports := map[string]*bytes.Buffer{}
 	for dir, names := range tests {
-		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !chosen(packageName(dir) + "." + name) })
-		if len(names) == 0 {
-			continue
-		}
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(omit, packageName(dir)+"."+name) })
 		cmd := testkit.Command(t, "go", "tool", "test2json", programs[dir], "-test.v=test2json", "-test.parallel=4", "-test.timeout=8m",
 			"-test.run=^("+strings.Join(names, "|")+")$")
 		reports[dir] = &bytes.Buffer{}
