@@ -24,22 +24,3 @@ func (m madeNames) with(d *session.Delta) madeNames {
 	}
 	return m
 }
-
-// giveTo ends the transaction. Unless it has shown something or may have committed, the names that are in doubt count as skipped.
-func (m madeNames) giveTo(s *Session, shown bool) {
-	for _, name := range m.made {
-		s.keepName(name)
-	}
-	for _, name := range m.mayMake {
-		switch {
-		case !shown, s.pin == session.Unnamed:
-		case isAskedList(name):
-			if !slices.ContainsFunc(s.unknown, isAskedList) {
-				s.unknown = append(s.unknown, name)
-			}
-		case !s.settings.Has(name) && s.w.delta.Fate(name) != session.Skipped:
-			s.keepName(name)
-			s.unknown = append(s.unknown, name)
-		}
-	}
-}
