@@ -9,4 +9,4 @@ Cases: `TestAServerThatDiesWithItsGateUnlistsNoSlot`
 
 **Fix.** The agent notes whether the instance had a gate when it first saw it. One that has lost it is dying, and its listing is left alone.
 
-**Test.** It holds the postmaster at its exit by `ptrace`, so the race is certain.
+**Test.** Its postmaster is started without the signal that would kill it, so the race is certain. To hold it at its exit by `ptrace` failed under load, probably since each of the gate's threads that ends can send that signal again.
