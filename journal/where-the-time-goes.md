@@ -54,6 +54,15 @@ The same machines, 40,000 sessions, and two crashes 12 s apart. The primary was 
 | `app`, 4,800 a second | ea48181 | 30; 185 | 15.5, 11.6 | 382 | 863 of 868 |
 | | 432fa7d8 | 240; 791 | 8.1, 4.0 | None | 908 of 912 |
 
-Half the rate overloads the primary's line just the same, so the limit here is under 4,500 writes a second.
+The `app` rows suggested that the new build was slower while calm. One quiet machine did not bear that out. It ran `holdfast drill --engine postgres --proxies 12 --replicas 6 --backends 400 --mix app --sessions 8000 --rate 5000 --faults crash-primary --calm 10s --duration 18s`, alternately:
+
+| Commit | Slowest 1% before the crash, ms | Longest wait, s | Seconds of CPU that the host withheld |
+|---|---|---|---|
+| ea48181 | 19,524; 387; 901 | 45.7; 2.0; 6.6 | 1,406; 188; 192 |
+| 8820e08a | 123; 89; 166 | 1.8; 0.8; 1.3 | 97; 56; 46 |
+
+The old build lost more to its host in each run, so that shows no loss, and does not measure a gain.
+
+On the fleet, half the rate overloads the primary's line just the same, so the limit here is under 4,500 writes a second.
 
 A wrong guess: 25 s would do for 40,000 logins. They took 30 s, so five of six load generators gave up, and the light run above is what the sixth did.

@@ -373,3 +373,6 @@ func (s *Session) acknowledge() {
 	s.endJournal()
 	s.wake()
 }
+
+// endBlockBy has the backend's block rolled back, and the client's fail by an error of the proxy's.
+func (w *work) endBlockBy(err *wire.Error) { w.refused, w.backendBlock = repeated(err), toRollBack }

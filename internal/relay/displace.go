@@ -88,7 +88,7 @@ func (s *Session) madeWay() bool {
 		return false
 	}
 	if w.respite.owe(); w.block {
-		w.backendBlock, w.refused = toRollBack, repeated(errDisplaced) // which counts only if it does not run again after all
+		w.endBlockBy(errDisplaced) // which counts only if it does not run again after all
 	}
 	return true
 }

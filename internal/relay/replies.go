@@ -248,7 +248,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case e.reads == refusal:
 		told := s.report(s.forRequest(w.refusal))
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
-			w.refused, w.backendBlock = repeated(w.refusal), toRollBack
+			w.endBlockBy(w.refusal)
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
 		told := s.forRequest(errNotRunAgain)
