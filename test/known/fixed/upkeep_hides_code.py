@@ -25,7 +25,7 @@ def steps(db):
              "CREATE OPERATOR CLASS pairs DEFAULT FOR TYPE pair USING btree AS OPERATOR 1 <, OPERATOR 3 =, FUNCTION 1 compare(pair, pair)",
              "CREATE TABLE ordered AS SELECT row(n)::pair AS p FROM generate_series(1, 3) n")
     db.connect().execute("ANALYZE counted")  # so that the proxy has the table as it was
-    db.setup("CREATE STATISTICS ON (seed(n)) FROM counted")
+    db.setup("CREATE STATISTICS counts ON (seed(n)) FROM counted")
     sessions, seeded = {command: db.connect() for command in COMMANDS}, value(db.server(), "SELECT random() FROM setseed(0.5)")
     for command, session in sessions.items():
         session.execute(command)
