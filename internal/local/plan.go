@@ -81,7 +81,7 @@ func (c *Cluster) sharedConfig() (f *config.File, err error) {
 func (c *Cluster) directRules() []string {
 	from := "127.0.0.1/32"
 	if c.opts.Host != nil {
-		from = "samenet"
+		from = "all" // the members have a private network, and the caller has some address there
 	}
 	return []string{"hostssl all +holdfast_certificate all cert", "host all all " + from + " md5"}
 }
