@@ -171,3 +171,16 @@ func TestASuccessorDoesNotAcknowledgeACommitWithoutItsNotices(t *testing.T) {
 		w.want("the answer", c.answer(), want)
 	}
 }
+
+func TestAnOutageThatBeginsWhileAWorkerHangsCountsFromThen(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		hold := w.relay.cfg.Hold
+		w.crash()
+		c.inherit(func(in *Inherited) { in.began, in.stillFor = in.began.Add(-hold/2), hold/2 })
+		w.wait(hold * 4 / 10)
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold / 10)
+		w.want("it still waits at the limit", len(c.link.out) == 0, false)
+	}
+}

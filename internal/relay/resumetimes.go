@@ -71,6 +71,21 @@ type adoption struct {
 	request time.Duration // its value of work.began
 	began   time.Duration // when it truly did, which may be before this process
 	waited  time.Duration
+	// ifOutage takes the place of waited if this worker finds no primary, since the last may not have lived to notice that.
+	ifOutage time.Duration
+}
+
+// countOutage is part of the sweep. As in outageStart, that is for an outage that turns out to be long.
+func (a *adoption) countOutage(s *Session) {
+	r, w := s.r, s.w
+	here := r.now - a.request
+	if a.request != w.began || a.ifOutage <= a.waited || r.serving() || r.frontier.KeptUp() > a.request || here < r.longWait() || here+a.waited < 2*r.longWait() {
+		return
+	}
+	w.arrivals.since += a.ifOutage - a.waited
+	if a.waited = a.ifOutage; s.judgesInherited() {
+		w.due = min(w.due, a.request+r.timeForVerdict(a.waited))
+	}
 }
 
 // adopted is that for the present request.
@@ -101,6 +116,9 @@ func (s *Session) waitedByNow() time.Duration {
 
 // followWait is part of the sweep. A checkpoint of a request that waits is so recent that all the time since is the proxy's absence.
 func (s *Session) followWait(elapsed time.Duration) {
+	if k := s.kept; k != nil && k.heir != nil {
+		k.heir.adoption.countOutage(s)
+	}
 	if now, step := s.r.now, s.r.waitStep(); s.kept != nil && now/step != (now-elapsed)/step && s.waitedByNow() >= step {
 		s.kept.touch()
 	}
@@ -146,6 +164,10 @@ func (s *Session) adoptRequest(h *heir) {
 	}
 	if !h.waitingSince.IsZero() {
 		h.adoption.waited = max(behind, clock.Sub(h.waitingSince))
+	}
+	a, age := &h.adoption, w.began-h.adoption.began
+	if a.ifOutage = max(a.waited, min(age, clock.Sub(h.silentAt))); age-a.ifOutage < r.cfg.Hold/2 { // it was not long by itself
+		a.ifOutage = age
 	}
 	if h.cancelled {
 		w.cancelOwed = w.began

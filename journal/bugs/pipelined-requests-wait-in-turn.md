@@ -12,6 +12,7 @@ Cases: `pipelined_requests_wait_in_turn`, `worker_restarts_a_pipelined_wait`, `r
 Time behind a request that runs, or that queues for a backend, still does not count. Otherwise a long pipeline could not run on a busy pool.
 
 **A new worker** counted the later requests' waits from its own start. A checkpoint now has the outage and the times at which the waiting input came, but only once that outage has lasted 0.25 s. `TestPipelinedRequestsWaitTogetherAcrossWorkers` shows it.
+The simulation then found a request that waited 10.1 s: its worker had died after the primary, but before it noticed. After a hang that could be 15 s. A new worker that finds no primary for 2 s now counts the time since the last fell silent, and all of a request that was not long by itself.
 
 **A long pipeline** still waited anew for each 256 KiB, as `long_pipeline_waits_in_turn` of a later tester, a model, showed. The session stops reading there, and dated the rest by when it read it.
 In an outage it now dates all input by when it stopped, until the socket is empty. That takes a system call for each of those reads.
