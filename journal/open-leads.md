@@ -7,7 +7,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A prepared call of a function that splices free text got 08007 with no fault, 4 s after a switchover | Once in 16,021 transactions of random sessions, on a5cedc8 | Neither the server nor an agent logged an end of its backend, so the proxy probably gave it up. 534 such calls beside DDL did not repeat it |
 | 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
-| In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. It did not recur in 132 such blocks without a crash. Either it moved before the crash, or the test's tap counted a sample for the successor that came in one read with the new epoch's Sync. The test now allows for both |
+| In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. [It did not recur](../experiments/leads) in 808 such blocks on 138 clusters, with a slow tap or beside DDL. The test counts from the first write again, and would show both sends |
 | In an upgrade of agents from e453cbd on PostgreSQL 15, all dropped the proxy, the primary changed once more, and a transaction got 40001. Another cluster did not open again | Once, at a load average of 370 | Starvation was not measured |
 | With a standby's `agent.dir` stalled, a crash of the primary's server left three nodes without a primary for the 30 s that were watched | Twice in two | Probably that standby cannot vote, and the two others are no proof that they have every commit, as one has restarted |
 | In `TestHoldersAndListenersWithTheDefaults`, a session got 08007 with no new election, and then 08006 for temporary tables | Twice, with four clusters on two cores | It was probably a lock's waiter. Failovers took up to 8 s there |
@@ -17,7 +17,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | A lone write gets 40001 as interrupted too often | Twice, on starved cores | Its client had an `idle_in_transaction_session_timeout` of 100 ms, which the proxy's own block used up |
 | psycopg 3.1 raises `IndexError` in place of 40001, as it leaves a pipeline after a failover | 2 of 36 runs of `pipeline_error_taken_for_notice` | By its source, it expects one result for a Sync, and fails so if an error comes before it has finished sending. That was not shown on a direct connection. The application gets an exception either way |
 | asyncpg's pool got 08003 under faults | Four times, in about 70,000 transactions of all drivers | Nothing had been stored |
-| Two sessions that were due to end showed no FATAL | In one overloaded failover of three | Nothing |
+| Two sessions that were due to end showed no FATAL | In one overloaded failover of three | [It did not recur](../experiments/leads) for 768 such sessions in 24 overloaded failovers |
 | With `pg_logical_emit_message` revoked, `VACUUM` gets 08007 and its session ends | Repeatable | The manual says so. The barrier behind the statement is refused. No fix was tried: a test ahead of it belongs in the prelude, whose errors also end the session |
 | `holdfast check` keeps a warning of the archive for a former primary under Patroni, and with no proxy once said that no standby served reads | Once each | Nothing |
 | "A switchover" of `TestHoldersAndListenersWithTheDefaults/18` failed | Once, on three cores at a load average of 170 | Its 50 reads of a temporary table outlasted the switchover's wait |
@@ -27,7 +27,6 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | `COMMIT AND CHAIN` of a repeatable-read block that has only read gets 40001, if it was under way or `BEGIN` did not give the options | Repeatable | The chain's options are not known then |
 | A setting's name that the server computes passes the limit of 1,024 bytes | Seen | Whether the proxy keeps it is unchecked |
 | `holdfast check` briefly reports a gap in the archive after `archive_mode` is turned on again, despite a new backup | Once | Nothing |
-| In a mixed fleet, a listener on a proxy of e453cbd was answered without its notification | Once, among five such fleets | A second try ended that listener, which is right. Whether a fleet of e453cbd alone does the same was not tried |
 | `holdfast check` passes a `shared_preload_libraries` that is not installed | Seen | The next start fails |
 | `TestStateIsReadBackOrItsUseFails/pg18` failed as its proxy was killed during the cluster's start | Once, beside load | Its keeper, over 3 s old, got SIGKILL, and not for lack of memory. No deadline of the kit sends that during a start. Another cluster's `KillServer` or `KillProxy` could, if an id were reused during its search of `/proc`, which took up to 0.9 s beside load. None of 300 ids that it listed had gone by then |
 | `TestASlowRestartOfItsAgentLeavesThePrimaryInPlace` got 08006 | Once in seven, on overloaded cores | The proxy had no link to the agent for over 3 s |
@@ -87,5 +86,5 @@ Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three t
 
 ## From a line of work that was lost
 
-Commits 0aaa660 and 374adea never reached this history, and their code is gone. They fixed a slot that missed a commit, which is probably `slot_copy_misses_an_open_transaction`, and five wrong answers that nobody described.
+Commits 0aaa660 and 374adea never reached this history, and their code is gone.
 Two tests failed there once each, for unknown reasons: `TestTheBudgetHoldsInPgStatActivity`, with 13 backends of 12 as a proxy thawed, and `TestRandomProgramsWhileBackendsChangeHands` on 18 with seed 70.
