@@ -92,7 +92,7 @@ The edits in [the first run's table](ci-runs.md) were read by another model than
 
 The tests in `test/streams` are restored: their faults no longer wait for the subscriber's first synchronization, since [the loss there](bugs/subscriber-skips-rows-in-its-first-sync.md) is fixed.
 
-`TestWorkOnAnotherServerIsNeverRepeated` counts a block's connections from the crash on, so it no longer notices [a move before the remote work](open-leads.md). At a second reader's word, it now also demands exactly one visit for each block before the crash.
+`TestWorkOnAnotherServerIsNeverRepeated` counted a block's connections only from the crash on. That is restored, and it still demands exactly one visit for each block before the crash.
 
 ## The set-up of the fixed cases
 
@@ -253,7 +253,7 @@ Judged by a reviewer of the tests, a model.
 | `stalled_log_file_hangs_errors` calls `own_agent_disk` | As strict | That function has the same steps |
 | `absent_agent_drops_archive_backlog` waits for the slot's user before it freezes the agent | As strict on the slot; less is tested | The limit and the check are the same, and it adds one. An agent that stops before it has started that user is no longer covered |
 | The mutant of `placeholder.go` names `results[1]` | As strict | It is the same change to the same line, which the shorter text no longer named alone |
-| `TestTheDrillsHoldersAndListenersGoOn` is new | Weak | It excuses one failover in four, and any at which other work waited 250 ms. But a claim that fails can itself cause that wait, as it did at a database's connection limit |
+| `TestTheDrillsHoldersAndListenersGoOn` is new | Restored | It had autovacuum off, and excused one failover in four and any at which other work waited 250 ms. It now has [the defaults](autovacuum-and-claims.md), and excuses none |
 | `trigger_state_lost_with_a_commits_reply` thaws the senders only once the terminated commit has stopped waiting | As strict, by reading | No check changed, and every run now has the lost reply that it is about. Before, the standbys could answer first, so that the terminate met a later moment. That this caused its two failures in 20 is likely, and was not shown |
 
 ## The last fixes, from 8eb32a29 to 533398d2
