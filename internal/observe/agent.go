@@ -273,7 +273,7 @@ func (a *Agent) obstacle(seen *sighting) string {
 func (a *Agent) trouble(seen *sighting, obstacle string) string {
 	if obstacle == "" && seen.Primary {
 		if a.reign != nil {
-			return cmp.Or(a.lastFailure, a.reign.senders.stranger(seen.rule))
+			return cmp.Or(a.lastFailure, a.reign.senders.holdup(seen.rule))
 		}
 		return a.lastFailure
 	}

@@ -117,8 +117,8 @@ func (d database) Audit(ctx context.Context, backends int) ([]control.Finding, e
 	defer a.mu.Unlock()
 	if a.reign != nil {
 		findings = append(findings, a.reign.archiveFindings...)
-		if stranger := a.reign.senders.stranger(a.server.latest.Load().rule); stranger != "" {
-			findings = append(findings, control.Finding{Severe: true, Text: stranger})
+		if holdup := a.reign.senders.holdup(a.server.latest.Load().rule); holdup != "" {
+			findings = append(findings, control.Finding{Severe: true, Text: holdup})
 		}
 	}
 	findings = append(findings, a.slotFindings()...)

@@ -33,7 +33,8 @@ type testimony struct {
 	name              string // that it streams under, or empty
 	flushed, replayed cluster.LSN
 	sender            uint32 // the one that is proved to be its own, or zero
-	trouble           string // why it could not be asked
+	trouble           string // why it does not count
+	usurps            string // another node's name, under which it streams
 }
 
 // senders ties the WAL senders of one reign to the members.
@@ -90,7 +91,7 @@ func (s *senders) limit(p control.Positions) (kept []control.Standby) {
 // note takes a node's testimony, unless it would speak for another node. It reports whether its trouble is new.
 func (s *senders) note(node int, t testimony) bool {
 	if s.isNode(t.name) && !strings.EqualFold(t.name, s.nodes[node].Name) {
-		t = testimony{trouble: "its server streams as " + t.name}
+		t = testimony{trouble: "its server streams as " + t.name, usurps: t.name}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,13 +112,20 @@ func (s *senders) trouble(name string) string {
 	return ""
 }
 
-// stranger says which standby of the rule no node answers for, or returns "".
-func (s *senders) stranger(rule string) string {
+// holdup says why a standby of the rule cannot count though it may stream, or returns "".
+func (s *senders) holdup(rule string) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, name := range ruleWords(rule) {
-		if name != "*" && name != noStandby && !s.isNode(name) && s.whoStreamsAs(name) < 0 {
+		if name == "*" || name == noStandby || s.whoStreamsAs(name) >= 0 {
+			continue
+		} else if !s.isNode(name) {
 			return "commits wait for the standby " + name + ", which has no [[node]]; list it, or give it Patroni's tag nosync"
+		}
+		for i, t := range s.known {
+			if t.trouble != "" && (strings.EqualFold(s.nodes[i].Name, name) || strings.EqualFold(t.usurps, name)) {
+				return "commits wait for the standby " + name + ", and the node " + s.nodes[i].Name + " does not count: " + t.trouble
+			}
 		}
 	}
 	return ""
@@ -153,7 +161,7 @@ func (r *reign) inquire(node int) {
 		}
 		t, err := q.next()
 		if err != nil {
-			t, q.receiver = testimony{trouble: err.Error()}, 0
+			t, q.receiver = testimony{trouble: strings.Join(strings.Fields(err.Error()), " ")}, 0
 		}
 		if err != nil || t.sender != 0 {
 			q.member.close()
