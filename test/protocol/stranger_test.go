@@ -13,7 +13,8 @@ import (
 // strangerView is all that a session could find of another on its backend. It reads
 // custom settings leniently, or it would be given a backend that has never had them.
 const strangerView = `select current_user, session_user,
- (select array_agg(current_setting(name) order by name) from unnest('{work_mem,application_name,lock_timeout,timezone,datestyle,search_path,default_transaction_read_only,default_transaction_isolation}'::text[]) name),
+ array[current_setting('work_mem'), current_setting('application_name'), current_setting('lock_timeout'), current_setting('timezone'), current_setting('datestyle'),
+  current_setting('search_path'), current_setting('default_transaction_read_only'), current_setting('default_transaction_isolation')],
  nullif(current_setting('app.a', true), ''), nullif(current_setting('app.b', true), ''), nullif(current_setting('app.c', true), ''), nullif(current_setting('app.unseen', true), ''),
  (select count(*) from pg_class where relnamespace = pg_my_temp_schema()), (select count(*) from pg_cursors where name <> ''),
  (select count(*) from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()), txid_current() > 0`
