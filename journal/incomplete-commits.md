@@ -22,4 +22,4 @@ So one form is [left](bugs/forged-line-of-commits.md).
 
 **Deleted.** The walk through older log, and the second reading for the unsigned markers of e453cbd.
 
-**Cost.** The scan returns a row for each change, and no longer only for each commit. A direct connection's write, a subscription's, or the end of a session with temporary tables makes the list incomplete.
+**Cost.** The scan also returns changes. Over a million inserted rows the command took 2.2 and 2.4 s before, 4.3 and 4.5 s with a row for each change, and 2.6 and 3.1 s with one for each page. A direct connection's write, a subscription's, or the end of a session with temporary tables makes the list incomplete.

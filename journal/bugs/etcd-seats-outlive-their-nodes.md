@@ -20,3 +20,6 @@ After `holdfast member remove`, likewise, nothing said that only two members wer
 To refuse the new file at SIGUSR2 would not cover a stop and a start.
 
 **Cost.** One list of the members at the start of an agent that embeds no etcd.
+
+**One run in 20** of the case first failed on busy cores, for want of the agent's message that it had left. By reading, a slow removal outlasted the one attempt that also listed the members, and the next found nothing to report.
+The list and the removal are now separate, and the unchanged case passed 30 runs of 30.

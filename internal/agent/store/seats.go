@@ -5,7 +5,9 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"holdfast/internal/wait"
@@ -37,24 +39,24 @@ func (e *Embedded) seats() (names []string) {
 // Disown marks a former member's data as lost, if there is any. The others may found etcd again without it.
 func Disown(dir string) error { return os.RemoveAll(filepath.Join(dir, usableMarker)) }
 
-// Vacate returns once etcd has no member of that name, or ctx has ended. It reports whether there was one.
+// Vacate returns once etcd has no member of that name, or ctx has ended. It reports whether one has gone.
 func (s *Store) Vacate(ctx context.Context, name string) (had bool) {
 	for {
-		found, err := hedge(ctx, s, func(ctx context.Context, c *clientv3.Client) (bool, error) {
-			list, err := c.MemberList(ctx)
-			if err != nil {
-				return false, err
-			}
-			for _, m := range list.Members {
-				if m.Name == name {
-					_, _ = c.MemberRemove(ctx, m.ID) // the next list tells
-					return true, nil
-				}
-			}
-			return false, nil
+		list, err := hedge(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.MemberListResponse, error) {
+			return c.MemberList(ctx)
 		})
-		if had = had || found; err == nil && !found || wait.Sleep(ctx, retryPause) != nil {
-			return had
+		if err == nil {
+			i := slices.IndexFunc(list.Members, func(m *etcdserverpb.Member) bool { return m.Name == name })
+			if i < 0 {
+				return had
+			}
+			had = true
+			_, _ = hedge(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.MemberRemoveResponse, error) {
+				return c.MemberRemove(ctx, list.Members[i].ID)
+			}) // the next list tells
+		}
+		if wait.Sleep(ctx, retryPause) != nil {
+			return false
 		}
 	}
 }

@@ -29,6 +29,8 @@ const segmentQuery = `select kind, case kind when 'next' then substring(descript
   case when kind in ('marker', 'note') then description when kind = 'commit' and strpos(description, 'subxacts:') > 0 then 'nested' else '' end,
   (end_lsn - '0/0')::int8
 from (select xid, start_lsn, end_lsn, description, row_number() over () as n, case
+    when xid <> '0' and resource_manager = 'Heap' and xid = lag(xid) over () and block_ref = lag(block_ref) over ()
+      and record_type = lag(record_type) over () then '' -- it tells no more than the record before
     when resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') then 'commit'
     when resource_manager = 'LogicalMessage' and starts_with(description, $4) then 'marker'
     when resource_manager = 'LogicalMessage' and starts_with(description, 'non-' || $4) then 'note'
