@@ -320,7 +320,7 @@ func (t *term) coverExposures() error {
 	if err := t.mode.outwait(); err != nil {
 		return err
 	}
-	if _, err := t.evidence.Barrier(t.ctx); err != nil {
+	if err := t.secureSkipped(t.ctx); err != nil {
 		return err
 	}
 	x.changing.Lock()

@@ -33,10 +33,16 @@ func (t *term) awaitTurn(ctx context.Context, e control.Exposure) error {
 			return ctx.Err()
 		}
 	}
-	skips := x.skipsEnded.Load()
-	if !e.Sends || skips <= x.skipsSafe.Load() {
+	if !e.Sends || x.skipsEnded.Load() <= x.skipsSafe.Load() {
 		return nil
 	}
+	return t.secureSkipped(ctx)
+}
+
+// secureSkipped makes safe all that has been committed, and notes that for the senders to come.
+func (t *term) secureSkipped(ctx context.Context) error {
+	x := t.exposures
+	skips := x.skipsEnded.Load()
 	if _, err := t.evidence.Barrier(ctx); err != nil {
 		return err
 	}
