@@ -72,6 +72,9 @@ func (a *arrivals) outage(r *Relay) time.Duration {
 	return a.behind + a.since
 }
 
+// lengthen adds time that turns out to have been part of the outage.
+func (a *arrivals) lengthen(by time.Duration) { a.since += by }
+
 // beginRequest starts the clock of the request that the session has come to.
 func (s *Session) beginRequest() {
 	r, w := s.r, s.w

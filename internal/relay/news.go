@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/probe"
 	"holdfast/internal/replay"
 	"holdfast/internal/session"
+	"holdfast/internal/wire"
 )
 
 // A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
@@ -45,6 +46,9 @@ func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
 func (s *Session) successWouldMislead() bool {
 	return !s.partlyDone && (s.bereft || slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause)))
 }
+
+// inheritLoss is for a session that comes from a dead worker. Its doom, if it has one, does not show whether it listened.
+func inheritLoss(s *Session, doom *wire.Error) { s.bereft = doom != nil }
 
 // hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
 func (s *Session) hasNews() bool {

@@ -142,7 +142,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 		s.sequences = nil
 	}
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
-	s.bereft = h.doom != nil
+	inheritLoss(s, h.doom)
 	s.goTo(&h.live, len(in.input), &h.times)
 	h.backlog.restore(s, in.inputAt)
 	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay

@@ -82,7 +82,7 @@ func (a *adoption) countOutage(s *Session) {
 	if a.request != w.began || a.ifOutage <= a.waited || r.serving() || r.frontier.KeptUp() > a.request || here < r.longWait() || here+a.waited < 2*r.longWait() {
 		return
 	}
-	w.arrivals.since += a.ifOutage - a.waited
+	w.arrivals.lengthen(a.ifOutage - a.waited)
 	if a.waited = a.ifOutage; s.judgesInherited() {
 		w.due = min(w.due, a.request+r.timeForVerdict(a.waited))
 	}
