@@ -8,11 +8,11 @@ The tag `baseline` is commit `9be0241`, the first at which the cut tests, the re
 failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions are measured against it.
 
 [`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. Those with `Status: open`, and what is left of those with `partly fixed`, are the
-README's [known issues](../README.md#known-issues), and [one file](bugs/not-bugs.md) has the reports that were no bug.
+[known issues](../docs/known-issues.md), and [one file](bugs/not-bugs.md) has the reports that were no bug.
 
 ## Bugs
 
-[`bugs`](bugs) has a file for each bug or kind of bug. The README's [known issues](../README.md#known-issues) list the open ones,
+[`bugs`](bugs) has a file for each bug or kind of bug. The [known issues](../docs/known-issues.md) list the open ones,
 and the corners that a fixed one's file names as left. [The gate](data-gate.md) lists every place that can destroy data.
 
 ## Commit and replay
@@ -43,6 +43,10 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Whole transactions beside PgBouncer](transactions-speed.md)
 - [What the runs at full size found](fleet.md)
 - [Traffic worth tuning on](application-traffic.md)
+- [One door](one-door.md)
+- [Statements that send rows elsewhere, and commits that skip the standbys](sending-and-skipping.md)
+- [Telling autovacuum's commits from a notifier's](autovacuum-and-claims.md)
+- [`holdfast commits` fails in place of guessing](incomplete-commits.md)
 
 ## A failover at peak
 
@@ -52,6 +56,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [From the promotion to the last waiting client](failover-path.md)
 - [Few backends, a warm successor, and overload](few-backends.md)
 - [Slow nodes, and links that flap](slow-failures.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Promotion
 
@@ -80,6 +85,12 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [An image and a chart](kubernetes.md)
 - [Settings that differ between servers, and standbys that are delayed](server-settings.md)
 - [Keeping the promises in front of Patroni](patroni.md)
+- [What a cluster inherits from the one that its database came from](founding-inherits-nothing.md)
+- [Data directories that a tool has left unfinished](unfinished-directories.md)
+- [Unlogged tables through planned work](unlogged-tables.md)
+- [An archive that pg_receivewal fills](streamed-archive.md)
+- [Under Patroni, whose WAL sender is it?](patroni-senders.md)
+- [Three races under Patroni: ours, or Patroni's?](patroni-alone.md)
 
 ## Sessions
 
@@ -103,6 +114,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Outliving the proxy's process](keeper.md)
 - [A record layer of our own](tls-records.md)
 - [Draining a proxy's host, and accounting for a lost one](lost-proxy.md)
+- [State that no analysis sees](hidden-state.md)
+- [Backends that have a temporary schema](temporary-schemas.md)
 
 ## Reads, pools and speed
 
@@ -123,6 +136,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A hot row, and overload](pile-ups.md)
 - [One client must not take a proxy down](memory-bound.md)
 - [How the proxy does its I/O](io-design.md)
+- [Changes to types, found by the backend's check](domains-in-the-check.md)
+- [Waiters make way](lock-waiters.md)
 
 ## The code
 

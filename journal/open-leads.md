@@ -1,6 +1,6 @@
 # Leads that have no case yet
 
-The testers, all models, saw these and did not find a cause or write a case. Bugs that have a case are in the README's [known issues](../README.md#known-issues).
+The testers, all models, saw these and did not find a cause or write a case. Bugs that have a case are among the [known issues](../docs/known-issues.md).
 
 | Seen | How often | What is known |
 |---|---|---|

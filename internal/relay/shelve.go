@@ -24,6 +24,6 @@ func (s *Session) shelve() {
 		s.abandon()
 		s.reset()
 		s.park(forInput)
-		w.since = since
+		w.backdateWait(since)
 	}
 }

@@ -284,3 +284,6 @@ func (s *Session) wake() {
 	s.w.wait = running
 	s.pump()
 }
+
+// backdateWait follows park, if that only goes on with a wait that began earlier.
+func (w *work) backdateWait(since time.Duration) { w.since = since }
