@@ -23,6 +23,8 @@ func (m *managed) HostFor(badge control.Badge, link netip.Addr) string {
 	switch ip, _ := netip.ParseAddr(sqlHost); {
 	case badge == "": // it has been served from anywhere so far
 		return anyHost
+	case badge == control.BadgeRelayed && control.IsLoopback4(m.published.self.SQLAddr):
+		return "127.0.0.1/32" // the source address of any other connection on loopback
 	case control.IsLoopback4(m.published.self.SQLAddr), badge == control.BadgeCertificate && !ip.IsLoopback() && m.server.KnowsProxies():
 		return ""
 	case sqlHost != agentHost || !link.IsValid():

@@ -10,8 +10,8 @@ import (
 func (f *File) badge() control.Badge {
 	mode := f.Proxy.BackendTLS.Mode
 	for _, route := range f.Routes {
-		if to, _ := netip.ParseAddrPort(route); mode == "auto" && to.Addr().IsLoopback() {
-			return control.BadgeNone
+		if to, _ := netip.ParseAddrPort(route); (mode == "auto" || mode == "disable") && to.Addr().IsLoopback() {
+			return control.BadgeRelayed
 		}
 	}
 	if mode == "disable" {

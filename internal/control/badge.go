@@ -15,6 +15,8 @@ type Badge string
 const (
 	BadgeCertificate Badge = "certificate"
 	BadgeNone        Badge = "none"
+	// BadgeRelayed is BadgeNone from a proxy that has a route through a relay on its own host, which hides its source address too.
+	BadgeRelayed Badge = "relayed"
 )
 
 // IsLoopback4 reports whether a server's address is on IPv4's loopback.

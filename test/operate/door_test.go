@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/config"
 	"holdfast/internal/local"
 	"holdfast/internal/testkit"
+	"holdfast/test/pgtest"
 )
 
 // tryLogin returns nil if the server lets the client in.
@@ -109,4 +110,12 @@ func admitsTheHostOfAProxyWithoutTLS(t *testing.T, c *testkit.Cluster, direct st
 	})
 	use("auto")
 	awaitRefusal(t, direct)
+}
+
+// The relay hides the proxy's source address, so the server must admit the relay's.
+func TestAProxyWithARouteThroughARelayIsAdmitted(t *testing.T) {
+	t.Parallel()
+	c, _ := pgtest.StartTapped(t, local.Options{Proxies: 1, Replicas: testkit.None, Configure: func(_ string, f *config.File) { f.Agent.HBA = []string{} }})
+	run(t, testkit.Connect(t, c.DSN(0)), "create user shop password 'secret'")
+	run(t, testkit.Connect(t, dsn(t, c.DSN(0), "shop", "")), "select txid_current()")
 }
