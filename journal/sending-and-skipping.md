@@ -16,5 +16,8 @@ A statement that is of both kinds takes the turn for both at once; with two requ
 The first sender after a skipping commit also waits for a barrier, since that commit can be over and still unsafe.
 
 **Cost.** A procedure that commits and splices free text waits for open transactions on foreign tables, and they for it, and either gets 57P03 after 9.5 s. Nothing else pays.
+A tester showed that this was too wide: `CALL purge('t')`, which splices a table's name, shut out every foreign table of the cluster, and waited for itself when dblink called it in another database.
+So turns are within a database, and free text that is in plain sight among the client's own arguments takes none. That was meant to free `purge` too, and does not: a name that is spliced unquoted is not taken to be in sight.
+To go by the text's constant start would free it, but a spliced `; SET` would then pass. So it stays, as `batch_job_shuts_out_foreign_tables`.
 
-**Left.** On a server without the gate, a cancelled wait can still be passed on.
+**Left.** On a server without the gate, a cancelled wait can still be passed on. So can a change to a shared catalog, such as a new role, by a sender in another database.

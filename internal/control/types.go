@@ -244,5 +244,6 @@ func (e Exposure) AtOddsWith(other Exposure) bool {
 	passesOn := func(sender, writer Exposure) bool {
 		return sender.Sends && (writer.Skips == Seen || writer.Skips == Unseen && !sender.SendsUnseen)
 	}
-	return passesOn(e, other) || passesOn(other, e)
+	own, others := e.Backend.Database, other.Backend.Database // an agent does not know those of the ones that it has inherited
+	return (own == others || own == "" || others == "") && (passesOn(e, other) || passesOn(other, e))
 }

@@ -52,9 +52,9 @@ func setsCommitWait(st *effects.Statement) bool {
 
 // skipsStandbys says whether a statement that exposes may do so by turning synchronous_commit off. The marker
 // turns it on again, so that takes a commit of the statement's own, or code that runs within the commit.
-func skipsStandbys(s *Session, st *effects.Statement) control.Certainty {
-	w, flags := s.w, s.flagsOf(st)
-	if body := s.executes(st); body != nil {
+func skipsStandbys(s *Session, st *effects.Statement, bind []byte) control.Certainty {
+	w, flags, body := s.w, s.flagsOf(st), s.executes(st)
+	if body != nil {
 		st = &body[0]
 	}
 	commits := flags&effects.OwnTransaction != 0 && (st.MayCommit || !st.RunsCode || flags&effects.Unparsed != 0)
@@ -62,7 +62,7 @@ func skipsStandbys(s *Session, st *effects.Statement) control.Certainty {
 	case !commits && !late:
 	case setsCommitWait(st) && flags&effects.Unparsed == 0, commits && w.delta.Touches(isCommitWait):
 		return control.Seen
-	case st.Splices, flags&effects.Opaque != 0, commits && (w.opaque || s.pin == session.Unnamed):
+	case st.Splices && (body != nil || s.hidesText(st, bind)), flags&effects.Opaque != 0, commits && (w.opaque || s.pin == session.Unnamed):
 		return control.Unseen
 	}
 	return control.Never
@@ -92,13 +92,13 @@ func (s *Session) sends(st *effects.Statement) bool {
 }
 
 // mayExpose reports whether the statements may be sent to the session's backend, and else parks it.
-func (s *Session) mayExpose(stmts []effects.Statement) bool {
+func (s *Session) mayExpose(stmts []effects.Statement, bind []byte) bool {
 	var exposes, sends, seenToSend bool
 	var skips control.Certainty
 	for i := range stmts {
 		st := &stmts[i]
 		if s.exposes(st) {
-			exposes, skips = true, max(skips, skipsStandbys(s, st))
+			exposes, skips = true, max(skips, skipsStandbys(s, st, bind))
 		}
 		if s.sends(st) {
 			sends, seenToSend = true, seenToSend || !sendsUnseen(s, st)
