@@ -40,6 +40,7 @@ The kept check takes the place of the ordinary one. It reloads `information_sche
 
 ## What is left
 
-A name stands for all its namesakes, so with a domain in each of 2,000 tenants' schemas the check compares 2,000 rows. Resolving names by the search path would end that.
+A name stands for all its namesakes, so with a domain in each of 2,000 tenants' schemas a write's check compares 2,000 rows. Resolving names by the search path would end that.
+The first form compared two arrays, which is quadratic: a tester found a point read at 62 ms there. It now compares one exclusive or, and reads with over 32 domains check only the constraints.
 A superuser who evades the trigger, and renames a domain onto the name of an enum or ahead of another type, is found only by the agent's next poll. From 17 the wait used to cover that.
 It takes a direct connection, which is outside the promises.

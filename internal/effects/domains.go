@@ -10,13 +10,13 @@ import (
 // Domain is a user's domain, as the catalog has it.
 type Domain struct {
 	OID     uint32
-	Version string // see probe.DomainVersion
+	Version int64 // see probe.DomainVersion
 }
 
 func (u *unit) noteDomain(version string) {
-	if version != "" {
+	if n, err := strconv.ParseInt(version, 10, 64); err == nil {
 		t := u.typing()
-		t.Domain = version
+		t.Domain = n
 		u.Typing = &t
 	}
 }
@@ -28,7 +28,7 @@ func (a *Analyzer) AppendDomains(domains []Domain, q *Query) []Domain {
 	}
 	for _, name := range q.basis.Load().names {
 		for _, o := range a.catalog.named(name).types {
-			if u := a.catalog.unit(o.Node); u != nil && u.Typing != nil && u.Typing.Domain != "" {
+			if u := a.catalog.unit(o.Node); u != nil && u.Typing != nil && u.Typing.Domain != 0 {
 				domains = append(domains, Domain{uint32(o.Node.key()), u.Typing.Domain})
 			}
 		}
@@ -37,17 +37,22 @@ func (a *Analyzer) AppendDomains(domains []Domain, q *Query) []Domain {
 }
 
 // DomainCheckArguments returns those of probe.DomainCheck, or nil if it has nothing to compare or not every role may run it.
-func (a *Analyzer) DomainCheckArguments(domains []Domain) [][]byte {
+// A name stands for all its namesakes, which with a schema for each tenant are too many to compare behind each read.
+// A read takes no default, so for reads alone only their constraints are then checked.
+func (a *Analyzer) DomainCheckArguments(domains []Domain, onlyReads bool) [][]byte {
+	const mostForReads = 32
 	if len(domains) == 0 || !a.checksDomains() {
 		return nil
 	}
-	var oids, versions []byte
+	if onlyReads && len(domains) > mostForReads {
+		domains = nil
+	}
+	oids, versions := []byte("0"), int64(0)
 	slices.SortFunc(domains, func(a, b Domain) int { return int(a.OID) - int(b.OID) })
 	for _, d := range slices.Compact(domains) {
-		oids = append(strconv.AppendUint(oids, uint64(d.OID), 10), ',')
-		versions = append(append(versions, d.Version...), ',')
+		oids, versions = strconv.AppendUint(append(oids, ','), uint64(d.OID), 10), versions^d.Version
 	}
-	return [][]byte{strconv.AppendUint(nil, uint64(a.catalog.IdleDomain), 10), oids[:len(oids)-1], versions[:len(versions)-1]}
+	return [][]byte{strconv.AppendUint(nil, uint64(a.catalog.IdleDomain), 10), oids, strconv.AppendInt(nil, versions, 10)}
 }
 
 func (a *Analyzer) checksDomains() bool {

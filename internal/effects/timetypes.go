@@ -27,9 +27,9 @@ type typing struct {
 	Value    uint32            `json:"v,omitempty"` // of a function's result, or what a domain, an array or a range is made of
 	FromText []uint32          `json:"t,omitempty"` // that its stored expressions, or a database's unwritten casts, make from text
 
-	Owner  uint32 `json:"o,omitempty"` // of a SECURITY DEFINER function; it is here so as not to count in definitionOf
-	Schema uint32 `json:"s,omitempty"` // of any function, likewise
-	Domain string `json:"d,omitempty"` // a domain's probe.DomainVersion, likewise
+	Owner  uint32 `json:"o,omitempty"`  // of a SECURITY DEFINER function; it is here so as not to count in definitionOf
+	Schema uint32 `json:"s,omitempty"`  // of any function, likewise
+	Domain int64  `json:"dv,omitempty"` // a domain's probe.DomainVersion, likewise
 
 	Access map[uint32][]uint32 `json:"a,omitempty"` // of the bindings, which change with it; see accessQuery
 }

@@ -41,7 +41,7 @@ const (
 const IdleDomain = `select oid from pg_type where typname = 'time_stamp' and typtype = 'd' and typnamespace = to_regnamespace('information_schema')`
 
 // DomainVersion differs if a row of pg_type has another name, schema or default.
-const DomainVersion = `pg_catalog.hashtextextended(pg_catalog.concat(oid, ' ', typnamespace, ' ', typname, ' ', typdefaultbin), '0')::pg_catalog.text`
+const DomainVersion = `pg_catalog.hashtextextended(pg_catalog.concat(oid, ' ', typnamespace, ' ', typname, ' ', typdefaultbin), '0')`
 
 // A backend forgets every domain's constraints when any constraint changes, and reading those of the IdleDomain again costs an index scan.
 // No cache shows the rest, so the rows are compared. A snapshot from before a change shows only that the row has been replaced.
@@ -49,13 +49,13 @@ const DomainVersion = `pg_catalog.hashtextextended(pg_catalog.concat(oid, ' ', t
 func domainsChanged(idle, oids, versions string) string {
 	const scans = `pg_catalog.pg_stat_get_xact_numscans('2666')`
 	return ` or ` + scans + ` is distinct from case when pg_catalog.domain_in(null, ` + idle + `::pg_catalog.oid, '-1') is null then ` + scans + ` end
- or not pg_catalog.string_to_array(` + versions + `, ',') operator(pg_catalog.<@) array(select ` + DomainVersion + ` from pg_catalog.pg_type
+ or ` + versions + `::pg_catalog.int8 operator(pg_catalog.<>) (select coalesce(pg_catalog.bit_xor(` + DomainVersion + `), '0') from pg_catalog.pg_type
  where oid operator(pg_catalog.=) any (pg_catalog.string_to_array(` + oids + `, ',')::pg_catalog.oid[])
  and (xmax operator(pg_catalog.=) '0'::pg_catalog.xid or pg_catalog.current_setting('transaction_isolation') operator(pg_catalog.=) 'read committed'))`
 }
 
 // These are the checks for statements that rest on domains. Their last three texts are the OID of the IdleDomain,
-// the domains' OIDs, and the DomainVersion that is known of each. The lists have commas.
+// the domains' OIDs with commas, and the exclusive or of the DomainVersion that is known of each.
 var (
 	DomainCheck        = SchemaCheck + domainsChanged("$1", "$2", "$3")
 	FailingDomainCheck = failsIf + invalidated + domainsChanged("$2", "$3", "$4") + thenFails

@@ -131,16 +131,17 @@ func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
 
 // domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
 func (b *Backend) domainsToCheck() [][]byte {
-	analyzer := b.class.db.analyzer
+	analyzer, onlyReads := b.class.db.analyzer, true
 	var domains []effects.Domain
 	for _, s := range b.users {
 		if s.w != nil && s.w.owesDomains {
+			onlyReads = onlyReads && s.w.read
 			for _, on := range s.w.relied {
 				domains = analyzer.AppendDomains(domains, on.query)
 			}
 		}
 	}
-	return analyzer.DomainCheckArguments(domains)
+	return analyzer.DomainCheckArguments(domains, onlyReads)
 }
 
 // checkReads follows the reads that a backend has been sent together. The last may have stopped
