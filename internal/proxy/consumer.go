@@ -30,7 +30,7 @@ var (
 var (
 	errNotARead = &wire.Error{
 		Severity: wire.SeverityError, Code: "25006", Message: "only replication commands and read-only SQL can run on a replication connection",
-		Hint: `Use a connection without the parameter "replication".`,
+		Hint: `For a write or a cursor WITH HOLD, use a connection without the parameter "replication".`,
 	}
 	errNotSimple = &wire.Error{Severity: wire.SeverityError, Code: "08P01", Message: "only the simple query protocol is supported in a replication connection"}
 	errBadQuery  = &wire.Error{Severity: wire.SeverityError, Code: "08P01", Message: "invalid string in message"}
@@ -86,7 +86,7 @@ func (c *consumer) query(msg []byte) (err error) {
 		_, err = c.run("", shown)
 	}
 	for i := 0; i < len(spans) && ok && err == nil; i, from = i+1, spans[i].End {
-		ok, err = c.statement(text[from:spans[i].End])
+		ok, err = c.statement(text[from:spans[i].End], len(spans) == 1)
 	}
 	if !c.implicit || err != nil {
 		return err
@@ -100,7 +100,7 @@ func (c *consumer) query(msg []byte) (err error) {
 	return err
 }
 
-func (c *consumer) statement(text []byte) (ok bool, err error) {
+func (c *consumer) statement(text []byte, alone bool) (ok bool, err error) {
 	spans := effects.Split(text, c.lexing(), nil) // the last statement may have changed how the server reads this one
 	if len(spans) != 1 {
 		return false, c.refuse(errNotARead)
@@ -116,6 +116,11 @@ func (c *consumer) statement(text []byte) (ok bool, err error) {
 	case slices.Contains(commits, word) && !twoPhase:
 		ok, err = c.commit(string(text), shown)
 	case slices.Contains(runsNoCode, word) && !twoPhase:
+		if !alone && c.status == wire.Idle && (word == "set" || word == "reset") { // a later statement's error undoes it
+			if ok, err = c.enterReadOnly(); !ok || err != nil {
+				return false, err
+			}
+		}
 		ok, err = c.run(string(text), shown)
 	default:
 		return false, c.refuse(errNotARead)
