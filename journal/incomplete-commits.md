@@ -12,7 +12,9 @@ Each fix had covered one more form (`commits_omits_an_older_call`, `commits_beli
 | Only commits do, and not autovacuum's | Chosen |
 
 An open transaction cannot be a lost proxy's, since the agent ends those backends first. Autovacuum's commits are told by their records: they store statistics or shorten a file, change no other row, and have no subtransaction.
-A commit with no record at all is not excused, since it may have notified or written to an unlogged table. One that also runs `ANALYZE` would be.
+A commit with no record at all is not excused, since it may have notified or written to an unlogged table.
+One that also ran `ANALYZE` has autovacuum's very records, and was excused at first. Now the server's counters must prove that no session has analyzed any table of that database since the commit before those records:
+`last_analyze` is not autovacuum's, and never goes back. A reset, or a later failover or restart, leaves no proof. Looking for an unanswered caller's note was dropped, since that log may be gone.
 
 **Wrong guess.** "A token that comes twice" seemed enough for repeated markers. But the signature covered only the client, so a role could change a digit. It now covers the digits that name the commit.
 With an IPv4 address that is still one block of SHA-256. The signature of ea48181 still counts, for a fleet that is being upgraded.

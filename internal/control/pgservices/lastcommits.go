@@ -26,19 +26,21 @@ var _ server.CommitLister = (*Services)(nil)
 const segmentQuery = `select kind, case kind when 'next' then substring(description from 'nextXid (\d+)')
     when 'commit' then coalesce(substring(description from '^(\d+): '), xid::text) else xid::text end::int8,
   case when kind = 'commit' then substring(description from '^(?:\d+: )?([^;]*)')::timestamptz end,
-  case when kind in ('marker', 'note') then description when kind = 'commit' and strpos(description, 'subxacts:') > 0 then 'nested' else '' end,
+  case when kind in ('marker', 'note') then description when kind = 'commit' and strpos(description, 'subxacts:') > 0 then 'nested'
+    when kind = 'analysis' then split_part(block_ref, '/', 2) else '' end,
   (end_lsn - '0/0')::int8
-from (select xid, start_lsn, end_lsn, description, row_number() over () as n, case
+from (select xid, start_lsn, end_lsn, description, block_ref, row_number() over () as n, case
     when xid <> '0' and resource_manager = 'Heap' and xid = lag(xid) over () and block_ref = lag(block_ref) over ()
       and record_type = lag(record_type) over () then '' -- it tells no more than the record before
     when resource_manager = 'Transaction' and record_type in ('COMMIT', 'COMMIT_PREPARED') then 'commit'
     when resource_manager = 'LogicalMessage' and starts_with(description, $4) then 'marker'
     when resource_manager = 'LogicalMessage' and starts_with(description, 'non-' || $4) then 'note'
     when resource_manager = 'Standby' and record_type = 'RUNNING_XACTS' then 'next'
+    when resource_manager = 'XLOG' and record_type in ('END_OF_RECOVERY', 'CHECKPOINT_SHUTDOWN') then 'fork'
     when xid = '0' or resource_manager in ('Standby', 'XLOG', 'Btree') or record_type in ('INPLACE', 'NEW_CID', 'INVALIDATION', 'VISIBLE')
       or starts_with(record_type, 'PRUNE') then ''
-    when resource_manager = 'Storage' and record_type = 'TRUNCATE'
-      or resource_manager = 'Heap' and split_part(split_part(block_ref, '/', 3), ' ', 1) in ('2619', '2840', '3429', '3430') then 'upkeep'
+    when resource_manager = 'Storage' and record_type = 'TRUNCATE' then 'upkeep'
+    when resource_manager = 'Heap' and split_part(split_part(block_ref, '/', 3), ' ', 1) in ('2619', '2840', '3429', '3430') then 'analysis'
     else 'work' end as kind
   from pg_temp.wal_records($1::text::pg_lsn, $2::text::pg_lsn)) records
 where start_lsn < $3::text::pg_lsn and (kind <> '' or n = 1)
@@ -54,15 +56,16 @@ const abortedQuery = `select case when $1::text::xid8 < pg_snapshot_xmax(pg_curr
 type commitList struct {
 	control.CommitsRequest
 	control.Commits
-	proxy   uint32
-	listed  map[control.Author]time.Time
-	callers map[control.Author]bool // whose earlier calls get no line
-	sought  map[uint32]time.Time    // the transactions whose markers may be still to come, with the time of their commit if any
-	upkeep  map[uint32]bool         // whether one of those has so far only stored statistics or shortened a file
-	unnamed map[uint32]time.Time    // those that have no marker
-	open    []control.Commit        // markers with no commit
-	claims  claimBook
-	reached time.Time // the time of the earliest commit so far
+	proxy    uint32
+	listed   map[control.Author]time.Time
+	callers  map[control.Author]bool // whose earlier calls get no line
+	sought   map[uint32]time.Time    // the transactions whose markers may be still to come, with the time of their commit if any
+	upkeep   map[uint32]bool         // whether one of those has so far only stored statistics or shortened a file
+	unnamed  map[uint32]time.Time    // those that have no marker
+	open     []control.Commit        // markers with no commit
+	claims   claimBook
+	analyses analysisBook
+	reached  time.Time // the time of the earliest commit so far
 }
 
 func (l *commitList) authorOf(token string) (control.Author, bool) {
@@ -83,7 +86,7 @@ func (s *Services) LastCommits(ctx context.Context, request control.CommitsReque
 		return control.Commits{}, err
 	}
 	l := &commitList{
-		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), claims: newClaimBook(),
+		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), claims: newClaimBook(), analyses: newAnalysisBook(),
 		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{},
 		sought: map[uint32]time.Time{}, upkeep: map[uint32]bool{}, unnamed: map[uint32]time.Time{},
 	}
@@ -125,6 +128,9 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 	var kind, description string
 	rows, _ := tx.Query(ctx, segmentQuery, pgx.QueryExecModeExec, from.String(), to.String(), before.String(), markerDescription)
 	_, err = pgx.ForEachRow(rows, []any{&kind, &xid, &at, &description, (*uint64)(&to)}, func() error {
+		if kind == "commit" {
+			l.analyses.takeCommit(*at)
+		}
 		switch {
 		case kind == "commit" && l.settled() && at.After(l.reached): // times are not quite in the log's order
 		case kind == "commit":
@@ -136,6 +142,10 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 			}
 		case kind == "upkeep" || kind == "work":
 			l.takeWork(xid, kind == "upkeep")
+		case kind == "analysis":
+			l.takeAnalysis(xid, description)
+		case kind == "fork":
+			l.analyses.forked = true
 		case kind == "next":
 			l.settleFrom(xid)
 		case strings.Count(description, payloadDescription) != 1: // it has another prefix
@@ -160,6 +170,8 @@ func (l *commitList) settleFrom(next uint32) {
 		if int32(xid-next) >= 0 {
 			if !l.upkeep[xid] {
 				l.unnamed[xid] = at
+			} else {
+				l.analyses.excused[xid] = at
 			}
 			l.found(xid)
 		}
@@ -171,6 +183,13 @@ func (l *commitList) takeWork(xid uint32, isUpkeep bool) {
 	if _, sought := l.sought[xid]; sought {
 		soFar, worked := l.upkeep[xid]
 		l.upkeep[xid] = isUpkeep && (soFar || !worked)
+	}
+}
+
+// takeAnalysis notes that a transaction has stored statistics in the database with that OID.
+func (l *commitList) takeAnalysis(xid uint32, database string) {
+	if _, sought := l.sought[xid]; sought {
+		l.takeWork(xid, l.analyses.enter(xid, database))
 	}
 }
 
@@ -231,6 +250,11 @@ func (l *commitList) finish(ctx context.Context, s *Services) (control.Commits, 
 			l.Last = slices.Insert(l.Last, 0, commit)
 		}
 	}
+	doubted, err := l.analyses.doubted(ctx, s)
+	if err != nil {
+		return control.Commits{}, err
+	}
+	maps.Copy(l.unnamed, doubted)
 	maps.Copy(l.unnamed, l.sought)
 	// One that still runs is not a lost proxy's, whose backends have been ended.
 	maps.DeleteFunc(l.unnamed, func(_ uint32, at time.Time) bool { return at.IsZero() || at.Before(l.Since) || l.tooLate(at) })
