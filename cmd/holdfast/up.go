@@ -66,7 +66,8 @@ func setupUp(flags *flag.FlagSet) func(context.Context, []string) error {
 		printWelcome(cluster, o.Dir)
 		<-ctx.Done()
 		fmt.Println("Stopping.")
-		return nil
+		cluster.Stop()
+		return cluster.Loss()
 	}
 }
 

@@ -61,6 +61,8 @@ type Agent struct {
 	testing   atomic.Bool // the disk
 	turn      turn
 	published published
+
+	handedOver atomic.Uint64 // the last epoch that a switchover has ended
 }
 
 // event hands the node one input, at the moment of its turn.

@@ -38,6 +38,22 @@ var errUndrained = errors.New("running transactions did not finish")
 
 var errNoCommit = errors.New("commits do not reach the standbys")
 
+var errFailedMeanwhile = errors.New("the primary has failed or been replaced meanwhile, which empties unlogged tables; see 'holdfast status'")
+
+// primaryTerm is one run of a server in one epoch. Unlogged tables last no longer, unless they are handed over.
+type primaryTerm struct {
+	epoch    uint64
+	instance string
+}
+
+func (a *Agent) presentTerm() primaryTerm {
+	return primaryTerm{a.published.snapshot().Record.Epoch, a.engine.Instance()}
+}
+
+func (a *Agent) hasFailedSince(term primaryTerm) bool {
+	return a.presentTerm() != term && a.handedOver.Load() != term.epoch
+}
+
 // Switchover lets running transactions finish, ends this node's epoch and
 // returns once the next has opened. If they have not finished within the
 // timeout, or no standby is fit to take over, nothing changes. Nor does it
@@ -77,7 +93,11 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 	preparing, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(wanted, cancel)()
+	term := a.presentTerm()
 	unchanged := func(reason error) (cluster.Failover, error) {
+		if a.hasFailedSince(term) {
+			return cluster.Failover{}, errFailedMeanwhile
+		}
 		if errors.Is(preparing.Err(), context.Canceled) { // or else the caller has gone
 			reason = errStopping
 		}
@@ -93,7 +113,9 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 	defer keep.unlogged.unload()
 	a.log.Info("beginning a switchover")
 	for attempt := 0; ; attempt++ {
-		if err := a.checkSuccessor(ctx, epoch, to); err != nil {
+		if err := a.checkSuccessor(ctx, epoch, to); err != nil && a.hasFailedSince(term) {
+			return unchanged(err)
+		} else if err != nil {
 			return cluster.Failover{}, err
 		}
 		successor, err := a.quiesce(preparing, epoch, to, windowOf(attempt))
@@ -110,6 +132,7 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		}
 		if err == nil {
 			if whenQuiet(); a.resign(epoch, successor) {
+				a.handedOver.Store(epoch)
 				keep.unlogged.unload() // this node may be elected again
 				return a.awaitEpochAfter(ctx, epoch)
 			}

@@ -7,11 +7,22 @@ import (
 	"fmt"
 	"time"
 
+	"holdfast/internal/cluster"
+	"holdfast/internal/control"
 	"holdfast/internal/control/pgservices"
+	"holdfast/internal/wait"
 )
 
 // How long the traffic is held to make unlogged tables logged: by a switchover, which can be refused, and by a stop.
 const rewritePatience, lastRewritePatience = 5 * time.Second, 20 * time.Second
+
+// A stop then tries for those beyond pgservices.MostUnlogged, if they might be done before a supervisor kills it.
+const restPatience, mostOfRest = 40 * time.Second, 2 << 30
+
+var (
+	errAlone       = errors.New("most agents have stopped")
+	errUndelivered = errors.New("the rows of the unlogged tables have not reached the standbys, so a failover empties them")
+)
 
 // ErrEmptied is HandOver's, and names the unlogged tables that the stop empties.
 var ErrEmptied = errors.New("this stop loses data")
@@ -21,6 +32,8 @@ var ErrEmptied = errors.New("this stop loses data")
 type unloggedCargo struct {
 	*Agent
 	db     *managed
+	term   primaryTerm
+	had    bool  // it was a primary with some at the outset
 	anyway bool  // the server stops whatever the outcome
 	loaded bool  // some may be logged now
 	left   error // what the last load could not keep, if anyway
@@ -29,13 +42,13 @@ type unloggedCargo struct {
 // newCargo returns nil if the engine has no such tables. Nil carries nothing.
 func (a *Agent) newCargo(anyway bool) *unloggedCargo {
 	if m, ok := a.database.(*managed); ok {
-		return &unloggedCargo{Agent: a, db: m, anyway: anyway}
+		return &unloggedCargo{Agent: a, db: m, anyway: anyway, term: a.presentTerm(), had: a.published.snapshot().Serving && m.server.DatabasesWithUnlogged(false) != nil}
 	}
 	return nil
 }
 
 func (c *unloggedCargo) carriage(busy bool) pgservices.Carriage {
-	return pgservices.Carriage{Anyway: c.anyway, Busy: busy, Databases: func() []uint32 { return c.db.server.DatabasesWithUnlogged(busy) }}
+	return pgservices.Carriage{Anyway: c.anyway, Busy: busy, Room: pgservices.MostUnlogged, Databases: func() []uint32 { return c.db.server.DatabasesWithUnlogged(busy) }}
 }
 
 // check refuses a switchover before it has held any traffic.
@@ -61,24 +74,71 @@ func (c *unloggedCargo) load(ctx context.Context, successor string) error {
 	if err := c.makeLogged(ctx, false); err != nil || !c.loaded {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rewritePatience)
-	defer cancel()
-	if _, err := c.db.Barrier(ctx); err != nil {
+	if c.anyway && c.deliver(context.WithoutCancel(ctx)) != nil {
 		return errNoCommit
 	}
+	ctx, cancel := context.WithTimeout(ctx, rewritePatience)
+	defer cancel()
 	_, err := c.awaitSuccessor(ctx, successor, 0)
-	return err
+	if err == nil {
+		_, err = c.db.Barrier(ctx)
+	}
+	if err != nil && !c.anyway { // or else the longest log wins, which has them
+		return withRemedy(fmt.Errorf("%w: their rows take over %s to reach the standbys", pgservices.ErrUnloggedData, rewritePatience))
+	}
+	return nil
 }
 
-func (c *unloggedCargo) makeLogged(ctx context.Context, busy bool) (err error) {
+// deliver returns once a quorum has the log. It waits for as long as that moves, however slow the link.
+func (c *unloggedCargo) deliver(ctx context.Context) error {
+	var end, furthest control.LSN
+	for moved := time.Now(); time.Since(moved) < 2*rewritePatience; _ = wait.Sleep(ctx, cluster.TickInterval) {
+		attempt, cancel := context.WithTimeout(ctx, c.rules.Patience())
+		p, err := c.db.Positions(attempt)
+		end = cmp.Or(end, p.Flushed)
+		have, sum := 0, control.LSN(0)
+		for _, standby := range p.Standbys {
+			if sum += min(standby.Flushed, end); standby.Counts && standby.Flushed >= end {
+				have++
+			}
+		}
+		if sum > furthest {
+			furthest, moved = sum, time.Now()
+		}
+		if err == nil && have >= need(p) {
+			_, err = c.db.Barrier(attempt)
+		} else if err = errUndelivered; len(p.Standbys) < need(p) && c.majorityHasStopped(attempt) {
+			err = errAlone
+		}
+		if cancel(); err == nil || errors.Is(err, errAlone) {
+			return err
+		}
+	}
+	return errUndelivered
+}
+
+func (c *unloggedCargo) noteBurst(on bool) {
+	c.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.NoteBurst(now, on) })
+}
+
+func (c *unloggedCargo) makeLogged(whole context.Context, busy bool) (err error) {
 	patience := rewritePatience
 	if c.anyway {
 		patience = lastRewritePatience
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(whole, patience)
 	defer cancel()
-	began := time.Now()
-	if c.loaded, err = c.db.CarryUnlogged(ctx, c.carriage(busy)); c.loaded && err == nil {
+	began, carriage := time.Now(), c.carriage(busy)
+	c.noteBurst(carriage.Databases() != nil)
+	c.loaded, err = c.db.CarryUnlogged(ctx, carriage)
+	if carriage.Room = min(c.db.server.RoomToRewrite(), mostOfRest); c.anyway && errors.Is(err, pgservices.ErrNoRoom) {
+		rest, cancel := context.WithTimeout(whole, restPatience)
+		defer cancel()
+		var more bool
+		more, err = c.db.CarryUnlogged(rest, carriage) // it finds all that the first has left
+		c.loaded = c.loaded || more
+	}
+	if c.loaded && err == nil {
 		c.log.Info("made the unlogged tables logged until the next primary serves", "took", time.Since(began).Round(time.Millisecond))
 	}
 	switch {
@@ -101,13 +161,29 @@ func (c *unloggedCargo) unload() {
 		<-c.control.RestoreUnlogged(c.turn.wanted)
 	}
 	c.loaded = false
+	c.noteBurst(false)
 }
 
 // stow is for a primary that stops without a successor. The traffic stays held.
 func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) {
-	if c == nil || !c.db.server.IsPrimary() || c.db.server.DatabasesWithUnlogged(true) == nil {
+	if c == nil {
 		return
 	}
+	if c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil {
+		c.drainAndLog(ctx, hasTurn)
+	}
+	if c.had && c.hasFailedSince(c.term) {
+		c.left = errors.Join(c.left, errFailedMeanwhile)
+	} else if c.loaded {
+		if err := c.deliver(ctx); errors.Is(err, errAlone) {
+			c.log.Warn("no quorum has the rows of the unlogged tables, so they last only if the next election waits for this node, as it does after a stop of all")
+		} else {
+			c.left = errors.Join(c.left, err)
+		}
+	}
+}
+
+func (c *unloggedCargo) drainAndLog(ctx context.Context, hasTurn bool) {
 	if !hasTurn { // or else the end of a switchover would let the traffic flow
 		waiting, cancel := context.WithTimeout(ctx, 2*rewritePatience)
 		defer cancel()
@@ -116,19 +192,7 @@ func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) {
 	draining, cancel := context.WithTimeout(ctx, drainWindow)
 	defer cancel()
 	busy := c.drain(draining, c.published.snapshot().Record.Epoch, false) != nil
-	if _ = c.makeLogged(ctx, busy); !c.loaded { // left has any error
-		return
-	}
-	ctx, cancel = context.WithTimeout(ctx, rewritePatience)
-	defer cancel()
-	for p, err := c.db.Positions(ctx); err == nil && len(p.Standbys) >= need(p); p, err = c.db.Positions(ctx) {
-		attempt, cancel := context.WithTimeout(ctx, c.rules.Patience())
-		_, failure := c.db.Barrier(attempt)
-		if cancel(); failure == nil {
-			return
-		}
-	}
-	c.log.Warn("no quorum has the rows of the unlogged tables, so they last only if the next election waits for this node, as it does after a stop of all")
+	_ = c.makeLogged(ctx, busy) // left has any error
 }
 
 // loss is the outcome of a stop.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/control/client"
 	"holdfast/internal/dirlock"
 )
@@ -19,6 +20,7 @@ import (
 const (
 	proxyStopPatience = 2 * time.Second
 	agentStopPatience = 5 * time.Second
+	cargoStopPatience = 2 * time.Minute // beside unlogged tables, which a stop rewrites
 )
 
 type phase int
@@ -42,6 +44,7 @@ type Cluster struct {
 	mu      sync.Mutex
 	record  record
 	phase   phase
+	loss    error
 	members []*member
 }
 
@@ -202,7 +205,7 @@ func (c *Cluster) Stop() {
 		os.Remove(filepath.Join(c.opts.Dir, infoFile))
 		nodes := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return !m.isNode() })
 		c.stopMembers(slices.DeleteFunc(members, (*member).isNode), proxyStopPatience)
-		c.stopMembers(c.standbysFirst(nodes), agentStopPatience)
+		c.stopNodes(nodes)
 		for _, m := range nodes {
 			KillServer(c.dataDir(m.name)) // it outlives an agent that was killed
 			FreeSegment(c.dataDir(m.name))
@@ -215,11 +218,43 @@ func (c *Cluster) Stop() {
 	})
 }
 
+func (c *Cluster) stopNodes(nodes []*member) {
+	c.mu.Lock()
+	keepers := slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool {
+		return m.process == nil || c.isStandby(m) || postgres.UnloggedFiles(c.dataDir(m.name)) == nil
+	})
+	c.mu.Unlock()
+	patience := agentStopPatience
+	if len(keepers) > 0 {
+		patience = cargoStopPatience
+	}
+	c.stopMembers(c.standbysFirst(nodes), patience)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range keepers {
+		if m.failed {
+			c.loss = fmt.Errorf("%s did not stop in order, so unlogged tables may be empty at the next start; the end of %s:\n%s", m.name, c.LogPath(m.name), tail(c.LogPath(m.name), 5))
+		}
+	}
+}
+
+// Loss is what Stop could not keep, or nil.
+func (c *Cluster) Loss() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.loss
+}
+
+func (c *Cluster) isStandby(m *member) bool {
+	_, err := os.Stat(filepath.Join(c.dataDir(m.name), "standby.signal"))
+	return err == nil
+}
+
 // standbysFirst orders the signals of a stop. On busy cores seconds can pass between two, since the agents outrank this process,
 // and standbys that outlast their primary replace it.
 func (c *Cluster) standbysFirst(nodes []*member) (ordered []*member) {
 	for _, m := range nodes {
-		if _, err := os.Stat(filepath.Join(c.dataDir(m.name), "standby.signal")); err == nil {
+		if c.isStandby(m) {
 			ordered = slices.Insert(ordered, 0, m)
 		} else {
 			ordered = append(ordered, m)

@@ -33,6 +33,7 @@ type member struct {
 	// The rest is guarded by Cluster.mu.
 	process *os.Process   // nil while it is down
 	exited  chan struct{} // closed when the latest process has ended
+	failed  bool          // and it was not with 0
 	standIn int           // the keeper of a proxy that has outlived that, and is not restarted
 	held    bool
 	delay   time.Duration // before its last restart
@@ -102,7 +103,7 @@ func (c *Cluster) launch(m *member) error {
 func (c *Cluster) noteExit(m *member, state *os.ProcessState, lived time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	m.process = nil
+	m.process, m.failed = nil, !state.Success()
 	switch c.phase {
 	case starting:
 		c.abortStart(fmt.Errorf("%s ended with %v; the end of %s:\n%s", m.name, state, c.LogPath(m.name), tail(c.LogPath(m.name), 10)))

@@ -5,17 +5,19 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // checkUnlogged refuses a database that would lose something when it starts as a standby,
 // since PostgreSQL then puts each unlogged relation's init file in the place of its data.
 func (s *Server) checkUnlogged() error {
-	for _, path := range s.unloggedFiles() {
+	for _, path := range UnloggedFiles(s.opts.DataDir) {
 		if used, err := isUsed(path); err != nil {
 			return err
 		} else if used {
@@ -26,9 +28,10 @@ func (s *Server) checkUnlogged() error {
 	return nil
 }
 
-func (s *Server) unloggedFiles() (paths []string) {
+// UnloggedFiles lists the first file of each unlogged relation.
+func UnloggedFiles(dataDir string) (paths []string) {
 	for _, pattern := range []string{"base/*/*", "pg_tblspc/*/PG_*/*/*"} {
-		inits, _ := filepath.Glob(s.dataPath(pattern + initFork)) // fails only on a bad pattern
+		inits, _ := filepath.Glob(filepath.Join(dataDir, pattern+initFork)) // fails only on a bad pattern
 		for _, init := range inits {
 			paths = append(paths, strings.TrimSuffix(init, initFork))
 		}
@@ -41,7 +44,7 @@ func (s *Server) IsPrimary() bool { return s.Instance() != "" && !exists(s.dataP
 
 // DatabasesWithUnlogged gives the OIDs of those with such a relation. A running server extends a file before it fills the page.
 func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
-	for _, path := range s.unloggedFiles() {
+	for _, path := range UnloggedFiles(s.opts.DataDir) {
 		if info, err := os.Stat(path); err == nil && info.Size() == 0 && !evenEmpty {
 			continue
 		}
@@ -50,6 +53,18 @@ func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
 		}
 	}
 	return oids
+}
+
+// RoomToRewrite is how many bytes of unlogged relations the disks can take again, beside their log and with as much to spare.
+func (s *Server) RoomToRewrite() int64 {
+	room := int64(math.MaxInt64)
+	for _, path := range append(UnloggedFiles(s.opts.DataDir), s.LogDir()) {
+		var disk syscall.Statfs_t
+		if syscall.Statfs(path, &disk) == nil { // or else it has been dropped
+			room = min(room, int64(disk.Bavail)*disk.Bsize/4)
+		}
+	}
+	return room
 }
 
 // isUsed is true of a table that has a page, and of a sequence that has moved. An index only follows its table.

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +19,8 @@ import (
 )
 
 // No standby has what is in an unlogged table or sequence, and every start empties it. So a primary that ends by plan makes them logged,
-// and notes that in rows of pg_replication_origin. Whoever serves next turns them back first. See journal/unlogged-tables.md.
+// and notes that in a setting of the agents' role, which pg_upgrade keeps.
+// Whoever serves next turns them back first. See journal/unlogged-tables.md.
 
 const (
 	// MostUnlogged bounds the bytes that are rewritten while the traffic is held.
@@ -42,24 +44,23 @@ where relpersistence = 'u' and relkind in ('r', 'S') or exclusive`
 
 	endLockers = `select count(pg_terminate_backend(pid)) from ` + relationLocks + ` and pid <> pg_backend_pid() and relation in (select oid from pg_class where relpersistence = 'u')`
 
-	// An origin's name has room for perNote relations.
-	perNote    = 40
-	addNote    = `select pg_replication_origin_create(note) from concat('holdfast unlogged %d %s') note where note not in (select roname from pg_replication_origin)`
-	notes      = `(select roname, m[1]::oid as database, m[2] as relations from pg_replication_origin, regexp_match(roname, '^holdfast unlogged (\d{1,10}) (\d{1,10}(?:,\d{1,10})*)$') m where m is not null) notes`
-	notesQuery = `select database, string_agg(relations, ',') from ` + notes + ` where not pg_is_in_recovery() group by 1`
-	dropNotes  = `select pg_replication_origin_drop(roname) from ` + notes + ` where database = %d`
+	notesQuery = `select setdatabase from pg_db_role_setting, unnest(setconfig) s
+where pg_get_userbyid(setrole) = session_user and starts_with(s, 'holdfast.unlogged=') and not pg_is_in_recovery()`
 )
 
 //go:embed persistence.sql
 var persistenceTemplate string
 
-// persistenceChange takes OIDs with commas between them.
+// persistenceChange takes OIDs with commas between them. The way back takes those of the note.
 func persistenceChange(relations string, logged bool) string {
 	return strings.NewReplacer("LOGGED", strconv.FormatBool(logged), "RELATIONS", "{"+relations+"}").Replace(persistenceTemplate)
 }
 
 // ErrUnloggedData means that a handover would empty a relation, and that another attempt would too.
 var ErrUnloggedData = errors.New("unlogged tables or sequences cannot be kept")
+
+// ErrNoRoom is the ErrUnloggedData of relations that pass a Carriage's Room.
+var ErrNoRoom = fmt.Errorf("%w", ErrUnloggedData)
 
 // A Carriage makes unlogged relations logged for the end of an epoch.
 type Carriage struct {
@@ -69,6 +70,8 @@ type Carriage struct {
 	Anyway bool
 	// Busy says that transactions are running, so that an empty table may not stay so.
 	Busy bool
+	// Room is how many bytes may be rewritten.
+	Room int64
 }
 
 // unloggedKeeper keeps relations from being turned back during a handover.
@@ -88,7 +91,7 @@ type unloggedRelation struct {
 // CheckUnlogged changes nothing. It returns ErrUnloggedData if CarryUnlogged would.
 func (s *Services) CheckUnlogged(ctx context.Context, c Carriage) error {
 	found, err := s.findUnlogged(ctx, c)
-	_, _, left := chooseUnlogged(found, MostUnlogged)
+	_, _, left := chooseUnlogged(found, c.Room)
 	return cmp.Or(left, err)
 }
 
@@ -100,7 +103,7 @@ func (s *Services) CarryUnlogged(ctx context.Context, c Carriage) (changed bool,
 	defer s.unlogged.turn.Release(1)
 	s.unlogged.carried = true
 	// A session that no proxy holds may fill another table meanwhile.
-	for room := int64(MostUnlogged); ; {
+	for room := c.Room; ; {
 		found, err := s.findUnlogged(ctx, c)
 		chosen, rest, left := chooseUnlogged(found, room)
 		if err = errors.Join(left, err); err != nil && !c.Anyway {
@@ -158,6 +161,7 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 	slices.SortStableFunc(all, func(a, b unloggedRelation) int { return cmp.Compare(a.rank(), b.rank()) })
 	chosen, partial := map[uint32][]unloggedRelation{}, map[uint32]bool{}
 	var left []string
+	kind, whole := ErrUnloggedData, room
 	for _, r := range all {
 		switch cost := r.Size + relationCost; {
 		case !r.Prepared && cost <= room:
@@ -166,7 +170,8 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 		case r.Prepared:
 			left, partial[r.database] = append(left, r.Name+", which a prepared transaction has locked"), true
 		default:
-			left, partial[r.database] = append(left, fmt.Sprintf("%s, with which they pass %d MB", r.Name, MostUnlogged>>20)), true
+			left, partial[r.database] = append(left, fmt.Sprintf("%s, with which they pass %d MB", r.Name, whole>>20)), true
+			kind = ErrNoRoom
 		}
 	}
 	for database := range partial {
@@ -180,7 +185,7 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 		}
 	}
 	if left != nil {
-		err = fmt.Errorf("%w: %s", ErrUnloggedData, strings.Join(left, "; "))
+		err = fmt.Errorf("%w: %s", kind, strings.Join(left, "; "))
 	}
 	return chosen, room, err
 }
@@ -188,9 +193,9 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 // rank puts the empty tables last.
 func (r unloggedRelation) rank() int64 {
 	if r.Empty {
-		return MostUnlogged
+		return math.MaxInt64
 	}
-	return min(r.Size, MostUnlogged-1)
+	return r.Size
 }
 
 func (s *Services) makeLogged(ctx context.Context, database uint32, relations []unloggedRelation) error {
@@ -198,12 +203,8 @@ func (s *Services) makeLogged(ctx context.Context, database uint32, relations []
 	for _, r := range relations {
 		oids, names = append(oids, fmt.Sprint(r.OID)), append(names, r.Name)
 	}
-	script := []string{persistenceChange(strings.Join(oids, ","), true)}
-	for some := range slices.Chunk(oids, perNote) {
-		script = append(script, fmt.Sprintf(addNote, database, strings.Join(some, ",")))
-	}
 	err := s.visitUnlogged(ctx, database, func(conn *pgx.Conn, _ string) error {
-		return commitUnannounced(ctx, conn, script...)
+		return commitUnannounced(ctx, conn, persistenceChange(strings.Join(oids, ","), true))
 	})
 	if err != nil && sqlState(err) != lockNotAvailable {
 		err = fmt.Errorf("%w: %s: %w", ErrUnloggedData, strings.Join(names, "; "), err)
@@ -240,20 +241,15 @@ func (s *Services) RestoreUnlogged(ctx context.Context) (err error) {
 		return nil
 	}
 	rows, _ := s.general.Query(ctx, notesQuery) // the rows carry the error
-	noted, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		Database  uint32
-		Relations string
-	}])
-	for _, n := range noted {
-		forget, visited := fmt.Sprintf(dropNotes, n.Database), false
-		failure := s.visitUnlogged(ctx, n.Database, func(conn *pgx.Conn, _ string) error {
+	noted, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	for _, database := range noted {
+		visited := false
+		failure := s.visitUnlogged(ctx, database, func(conn *pgx.Conn, _ string) error {
 			visited = true
-			return commitUnannounced(ctx, conn, persistenceChange(n.Relations, false), forget)
+			return commitUnannounced(ctx, conn, persistenceChange("", false))
 		})
 		if code := sqlState(failure); visited && code != "" && code != lockNotAvailable && code != deadlockDetected && !strings.HasPrefix(code, interventionClass) {
 			failure = fmt.Errorf("%w: %w", server.ErrStaysLogged, failure)
-		} else if failure == nil && !visited {
-			_, failure = s.flushes.Exec(ctx, forget)
 		}
 		err = errors.Join(err, failure)
 	}
@@ -263,8 +259,8 @@ func (s *Services) RestoreUnlogged(ctx context.Context) (err error) {
 const deadlockDetected, interventionClass = "40P01", "57"
 
 // commitUnannounced sends the commit by itself, so that work which ctx has given up cannot take effect later.
-func commitUnannounced(ctx context.Context, conn *pgx.Conn, statements ...string) error {
-	if err := conn.PgConn().Exec(ctx, beginUnannounced+";"+strings.Join(statements, ";")).Close(); err != nil {
+func commitUnannounced(ctx context.Context, conn *pgx.Conn, statement string) error {
+	if err := conn.PgConn().Exec(ctx, beginUnannounced+";"+statement).Close(); err != nil {
 		return err
 	}
 	return conn.PgConn().Exec(context.WithoutCancel(ctx), "commit").Close()

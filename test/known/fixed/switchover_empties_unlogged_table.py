@@ -3,8 +3,8 @@
 Versions: 15 and 18
 Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again while a direct connection has locked a table
 in a second database, and then with too large a table, without and with --empty-unlogged. Send SIGTERM beside such a table, one that cannot be rewritten and a small one.
-Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The agent keeps the small table,
-names the others and exits with 1.
+Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The agent keeps the small and the large table,
+names the other and exits with 1.
 Before: each switchover succeeded, and the row was gone.
 """
 
@@ -54,10 +54,11 @@ def steps(db):
     db.server().execute(UNFIT)
     hosts.agents[primary].terminate()
     code, log = hosts.agents[primary].wait(), (db.root / f"{primary}.log").read_text()
-    assert code == 1 and all(f"public.{name} in the database app" in log for name in ("large", "unfit")), f"the agent has ended with {code}: {log[-500:]}"
+    assert code == 1 and "public.unfit in the database app" in log, f"the agent has ended with {code}: {log[-500:]}"
     hosts.power_on(primary)
     ready()
     wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
+    assert (rows := value(db.server(), "SELECT count(*) FROM large")) == 33000, f"the large table has {rows} rows"
 
 
 case(steps)
