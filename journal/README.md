@@ -116,6 +116,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Draining a proxy's host, and accounting for a lost one](lost-proxy.md)
 - [State that no analysis sees](hidden-state.md)
 - [Backends that have a temporary schema](temporary-schemas.md)
+- [The last wrong answers about a session's state](unseen-state.md)
 
 ## Reads, pools and speed
 

@@ -39,8 +39,9 @@ Whether there is a schema at all is the server's word, in the column of the epil
 **Wrong guesses.** That `Statement.Declares` had every type of a variable: it has only those in the catalog, and the new case found a function that kept `integer` from an earlier session's table.
 That `Unread` meant unknown code: any use of a temporary table has it, so at first no backend was reused.
 
-**Left.** `current_schema()` makes a temporary schema under a search path that begins with `pg_temp`. That is followed for a session's path, and not for `SET LOCAL` or a function's `SET` clause.
-A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
+`current_schema()` makes a temporary schema under a search path that begins with `pg_temp`. For `SET LOCAL` and a function's `SET` clause, [the epilogue asks](unseen-state.md#fixed).
+
+**Left.** A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
 
 ## Measured
 

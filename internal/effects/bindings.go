@@ -2,6 +2,7 @@ package effects
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -65,6 +66,28 @@ func (l *loader) binding(r row) {
 	u.Bindings = append(u.Bindings, b)
 }
 
+func (b binding) isRole() bool { return b.Rights != 0 && b.Schema == "" }
+
+// roleNames sums up which role has which name.
+func (u *unit) roleNames() (sum uint64) {
+	for _, b := range u.Bindings {
+		if b.isRole() {
+			sum += xxh3.HashSeed(binary.BigEndian.AppendUint32(nil, b.OID), uint64(b.Name))
+		}
+	}
+	return sum
+}
+
+// RoleNames returns a value that the stores of all databases share if they agree on the names of roles. It is zero until those have been read.
+func (s *Store) RoleNames() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bindings := s.get(bindingsUnit); bindings != nil {
+		return bindings.roles
+	}
+	return 0
+}
+
 // FormerNames is a set of names that roles have had, as bindings hash them.
 type FormerNames []uint32
 
@@ -77,10 +100,9 @@ func (a *Analyzer) RolesRenamedSince(earlier *Analyzer) (former FormerNames) {
 	if was == nil || is == nil || was == is {
 		return nil
 	}
-	isRole := func(b binding) bool { return b.Rights != 0 && b.Schema == "" }
 	for _, old := range was.Bindings {
 		i, stays := slices.BinarySearchFunc(is.Bindings, old.OID, func(b binding, oid uint32) int { return cmp.Compare(b.OID, oid) })
-		if stays && isRole(old) && isRole(is.Bindings[i]) && is.Bindings[i].Name != old.Name {
+		if stays && old.isRole() && is.Bindings[i].isRole() && is.Bindings[i].Name != old.Name {
 			former = append(former, old.Name)
 		}
 	}

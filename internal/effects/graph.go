@@ -228,6 +228,9 @@ func (l *loader) function(r row) {
 		if name = strings.ToLower(name); planMayHoldClause(name) {
 			l.node(rest).Traits |= hasSetClause
 		}
+		if name == "search_path" && mayCreateInTemporary(value) {
+			l.node(rest).Traits |= HasTemporaryPath
+		}
 		if l.node(u.ID).noteSwitch(name, value); routineSetting(name) {
 			l.addSetting(rest, Setting{Name: name, Local: true})
 			l.flag(rest, undoes.hidden())

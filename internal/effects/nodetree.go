@@ -227,6 +227,9 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 			r.flag(r.node, TransactionTime)
 		} else if n.tag == "SQLVALUEFUNCTION" && parseOID(value) == currentSchema {
 			r.link(r.node, looksUpNames)
+			if r.node.key() >= firstUserOID {
+				r.loader.node(r.node).Traits |= AsksSchema
+			}
 		}
 	case "args", "arg":
 		r.value(value, &n.args)
@@ -265,8 +268,10 @@ func (r *treeReader) query(n treeNode) {
 
 func (r *treeReader) call(n treeNode) treeNode {
 	name := r.functionName(n.function)
-	if r.node.key() >= firstUserOID && r.loader.functions[n.function].name != "" && temporarySchemaTraits(name, constantArguments(n.constants())) != 0 {
-		r.loader.node(r.node).Traits |= ShowsTemporarySchema // only the server's own views are known to look only for objects in it
+	if r.node.key() >= firstUserOID && r.loader.functions[n.function].name != "" { // only the server's own views are known to look only for objects in it
+		if traits := temporarySchemaTraits(name, constantArguments(n.constants())); traits != 0 {
+			r.loader.node(r.node).Traits |= traits
+		}
 	}
 	if fillsRow(name) || inputFunctions[name] {
 		r.units[r.node.unit()].noteFromText(typeAnyElement)

@@ -108,6 +108,7 @@ func (w *walker) expression(node any) {
 			w.Flags |= TransactionTime
 		} else if n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
 			w.use(looksUpNames)
+			w.Traits |= AsksSchema
 		}
 	case *pg.JsonFuncExpr, *pg.JsonTable:
 		w.use(looksUpNames) // ON ERROR can hide that an enum lacked a label

@@ -18,7 +18,7 @@ func (w *walker) settleQueryText(s *Statement) {
 	w.follow(w.Uses, func(n *node, _ *facts) { late = append(late, n.Late...) })
 	w.reached = reached{}
 	if w.follow(late, func(*node, *facts) {}); w.reached.queryText {
-		w.Flags |= commits
+		w.Flags, w.Traits = w.Flags|commits, w.Traits|DefersQueryText
 	}
 	w.reached = met
 }

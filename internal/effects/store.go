@@ -41,10 +41,11 @@ type stored struct {
 	line  []byte
 	uses  []nodeID // nodes of other units
 	stamp uint64   // zero unless it was read with the stamps
+	roles uint64   // see Store.RoleNames
 }
 
 func storedOf(u *unit) *stored {
-	s := &stored{name: u.Name, line: bytes.Clone(appendLine(nil, u))}
+	s := &stored{name: u.Name, line: bytes.Clone(appendLine(nil, u)), roles: u.roleNames()}
 	add := func(id nodeID) {
 		if id != 0 && id.unit() != u.ID && id.kind() != ofDatabase && (id.key() >= firstUserOID || id.kind() == ofBody) {
 			s.uses = append(s.uses, id)

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -56,9 +57,17 @@ func forgetDropped(statements []Statement) {
 const ShowsTemporarySchema Traits = 1 << 15
 
 // temporarySchemaTraits takes a call of one of PostgreSQL's functions.
-func temporarySchemaTraits(name string, args arguments) Traits {
-	if name == "pg_my_temp_schema" || name == "pg_is_other_temp_schema" || name == "current_schemas" && !args.isFalse(0) {
-		return ShowsTemporarySchema
+func temporarySchemaTraits(name string, args arguments) (traits Traits) {
+	if name == "current_schema" || name == "current_schemas" {
+		traits = AsksSchema
 	}
-	return 0
+	if name == "pg_my_temp_schema" || name == "pg_is_other_temp_schema" || name == "current_schemas" && !args.isFalse(0) {
+		traits |= ShowsTemporarySchema
+	}
+	return traits
+}
+
+// mayCreateInTemporary takes the search path of a SET clause. Any schema but pg_catalog may be missing, or closed to the role.
+func mayCreateInTemporary(path string) bool {
+	return strings.Contains(path, "pg_temp") && !strings.HasPrefix(path, "pg_catalog,")
 }

@@ -55,6 +55,15 @@ const (
 // RunsStableC means that it may run a stable C function of an unknown library. Nothing keeps that from changing a setting.
 const RunsStableC = MakesSystemName << 1
 
+const (
+	// AsksSchema means that it may call current_schema() or current_schemas(), which make a temporary schema if the search path would create there.
+	AsksSchema = RunsStableC << (1 + iota)
+	// HasTemporaryPath means that a function's SET clause may give it such a path.
+	HasTemporaryPath
+	// DefersQueryText means that it may leave a trigger for the commit that calls current_query().
+	DefersQueryText
+)
+
 // These are of code that runs at the commit, after the transaction has last been asked what it leaves.
 const (
 	// DefersText means that it may leave a trigger for then that splices free text.

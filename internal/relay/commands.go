@@ -205,6 +205,10 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 	if st.Chain && w.status == wire.Failed && w.lost == nil && !w.inherited && !w.delta.HasSavepoint() {
 		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
 	}
+	if w.started && w.hidesCommitText(st) {
+		s.refuse(errCommitNeedsText)
+		return false
+	}
 	if w.started {
 		w.atCommit = st.Kind == effects.Commit
 		w.out.KeepTag() // the commit is no part of the statement before it

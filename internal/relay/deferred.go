@@ -31,7 +31,13 @@ func (w *work) firesText(st *effects.Statement) bool {
 
 // triggers is what an attempt knows of its deferred triggers.
 type triggers struct {
-	defersNotices bool // one may raise a notice
+	defersNotices   bool // one may raise a notice
+	defersQueryText bool // or call current_query()
+}
+
+func (t *triggers) noteDeferred(st *effects.Statement) {
+	t.defersNotices = t.defersNotices || st.DefersNotices
+	t.defersQueryText = t.defersQueryText || st.Traits&effects.DefersQueryText != 0
 }
 
 // fireDeferred runs them once, as a commit would, which is without a statement_timeout.

@@ -87,7 +87,7 @@ var fates = []struct {
 		blockReads: locked over changes ranAt decided delegate; made: anything tables code; restoration: queried early putOff putOffAt used fetchedEarly;
 		judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked owesRefresh owesDomains behindLeaver refreshSince partSince refreshAfterLoss;
 		steering: spelt anywhere becomes resets typed; introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn;
-		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences`, "they steer a run that is over"},
+		ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers: defersQueryText`, "they steer a run that is over"},
 	{safelyLost, `attempt: triggersMaySet cursorsMaySet; judgement: suspects; introspection: exposed;
 		doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;
 		doubts: readsComputed; textWatch: owed lasting installs offered sown generator restore;

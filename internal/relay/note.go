@@ -58,7 +58,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		}
 		w.commit.Run(risk)
 		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
-		w.defersNotices = w.defersNotices || st.DefersNotices
+		w.noteDeferred(st)
 		s.noteBasis(st)
 	}
 	if cause := w.basis.Bar(w.asRun()); cause != "" {
@@ -99,6 +99,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		s.noteLateSets(st)
 		s.needCheck(st)
 		s.noteDraws(st)
+		w.noteSchemaAsked(st)
 		if !w.made.takesPlainly(st) {
 			s.noteDependency(st)
 		}

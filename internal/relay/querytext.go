@@ -17,6 +17,8 @@ var (
 		"The statement did not run. The proxy would have to change its text, as for pg_backend_pid() or pg_stat_activity.", "Use separate statements.")
 	errTextNeedsCut = explained(newError(codeUnsupported, "a query that may call current_query() cannot be run whole"),
 		"The statement did not run. It is an EXECUTE among other statements, or may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
+	errCommitNeedsText = explained(newError(codeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
+		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
 
 // checkText refuses statements that cannot go as they are written.
@@ -59,6 +61,11 @@ func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
 		return s.r.control(s.commandText())
 	}
 	return own
+}
+
+// hidesCommitText reports whether a COMMIT cannot go as it is written, though such a trigger may ask for it.
+func (w *work) hidesCommitText(st *effects.Statement) bool {
+	return w.defersQueryText && st.Kind == effects.Commit && w.status != wire.Failed && (st.Chain || w.amongSeveral())
 }
 
 // choosesIsolationAhead runs a SET TRANSACTION that begins such a Query by itself too, since what the proxy sends ahead of the whole may take

@@ -121,6 +121,13 @@ func (s *Session) noteTemporary(st *effects.Statement) {
 	}
 }
 
+// noteSchemaAsked has the epilogue look for a temporary schema that current_schema() may make under a path which ends with the transaction.
+func (w *work) noteSchemaAsked(st *effects.Statement) {
+	if st.Traits&effects.AsksSchema != 0 && !w.replica && (st.Traits&effects.HasTemporaryPath != 0 || w.anywhere || strings.Contains(strings.ToLower(w.spelt), "pg_temp")) {
+		w.flags |= effects.Holds
+	}
+}
+
 // settleTempSchema follows a transaction on the primary. One that is rolled back takes a new temporary schema with it.
 func (s *Session) settleTempSchema() {
 	w, t := s.w, &s.backend.temp

@@ -72,6 +72,7 @@ type watch struct {
 	// These are guarded by catalogs.mu.
 	asked       time.Time
 	changedAt   uint64
+	roleNames   uint64 // of the store, as last published
 	announcedAt time.Time
 	announced   map[string]announcement
 }
@@ -116,10 +117,11 @@ func (c *catalogs) watch(database string) *watch {
 
 // publish makes a change to what proxies are told, and returns the generation that has it.
 func (w *watch) publish(change func()) uint64 {
+	roleNames := w.store.Load().RoleNames()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	change()
-	w.changedAt = w.term.frontier.bumpCatalog()
+	w.changedAt, w.roleNames = w.term.frontier.bumpCatalog(), roleNames
 	return w.changedAt
 }
 
