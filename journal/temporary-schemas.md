@@ -1,7 +1,7 @@
 # Backends that have a temporary schema
 
 **Decision.** Such a backend is set apart for sessions that have a temporary schema, or whose transaction begins by making one. They get it scrubbed.
-Only for temporary functions, and only past 32 backends and then one a second, does it stay shared. A call that could tell then moves, or is refused.
+Only for temporary functions, and only past 32 backends and then one a second, does it stay shared. A call that could tell then moves, or is refused. A lookup of objects that only compares it runs.
 
 ## The problem
 
@@ -19,7 +19,8 @@ A server process keeps its temporary schema for life, unless the transaction tha
 | Stand-ins for the three functions | Only argued. It needs no change to the pool, but cannot reach views, functions or `DO` |
 | Always set the backend apart | Only argued for temporary functions. Sequelize makes one in the middle of a block, where the transaction cannot move, so each session's first costs a login. The drill's `app` mix has 40,000 such sessions, and a login costs the primary as much as hundreds of statements |
 | Move the block when it comes to the function | Its reads would run again, and a changed row would give 40001 with no fault |
-| **Set it apart, with a bound on the rate for temporary functions** | Exact, except under such a load. There any call of the three is refused if it cannot move, with no exception for comparisons |
+| **Set it apart, with a bound on the rate for temporary functions** | Exact, except under such a load. There a call of the three is refused if it cannot move, unless it is only compared |
+| The same, with no exception for comparisons | Built first. pgjdbc's lookup of a type after a write got 55000 in 85 of 120 blocks, and an application cannot move that query. Case: `driver_lookup_beside_sequelize` |
 
 Temporary tables have no such bound. They already cost a login each, and drivers that make them also send `current_schemas(true)` in the middle of a transaction.
 
@@ -41,7 +42,8 @@ That `Unread` meant unknown code: any use of a temporary table has it, so at fir
 
 `current_schema()` makes a temporary schema under a search path that begins with `pg_temp`. For `SET LOCAL` and a function's `SET` clause, [the epilogue asks](unseen-state.md#fixed).
 
-**Left.** A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
+**Left.** Past the bound, a query that compares, reads other catalogs too, and keeps an empty schema's row in a way that `noteListedSchemas` does not know can still show it.
+A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
 
 ## Measured
 

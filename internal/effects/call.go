@@ -133,10 +133,10 @@ func (w *walker) call(n *pg.FuncCall) arguments {
 			args[i].param = int(w.withoutCasts(arg).GetParamRef().GetNumber())
 		}
 	}
-	w.Traits |= temporarySchemaTraits(name, args)
+	w.Traits |= w.unlessCompared(n, name, temporarySchemaTraits(name, args))
 	w.noteArguments(schema, name, n.Args)
 	w.ownCall(n, schema, name, args)
-	w.readsSequence(schema, name, args)
+	w.readsSequence(n, schema, name, args)
 	return args
 }
 

@@ -188,6 +188,7 @@ type Statement struct {
 	Makes         []string   // with SetsAny, how each of those names begins
 	GetsOwn       []string   // those of PostgreSQL's own settings that it reads by name
 	Trapped       []uint32   // OIDs of the sequences whose currval its code may read, trapping the error; 0 for lastval or any
+	Currvals      []uint32   // the same for the calls in its own text; 0 for lastval, or AnyCurrval
 	Sequences     []uint32   // OIDs of the sequences that it may advance or set
 	Draws         []int      // the bound parameters that name more of those
 	Declares      []string   // the relations, columns and types from which variables in its code take their types, in order

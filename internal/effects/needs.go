@@ -204,6 +204,7 @@ func (w *walker) comparison(n *pg.A_Expr) {
 	if _, operator := w.qualified(n.Name); operator != "=" && operator != "<>" {
 		return
 	}
+	w.noteComparedCall(n)
 	for _, side := range []*pg.Node{n.Lexpr, n.Rexpr} {
 		if _, name := w.qualified(side.GetFuncCall().GetFuncname()); name == "pg_backend_pid" {
 			w.shownPIDs--

@@ -242,6 +242,7 @@ func (r *plainReader) readCall(name string) bool {
 	if overloaded || seesTemporary || name == setsThreshold || hiddenInCall(name) != 0 || r.catalog.telling[name] || !builtin && len(r.catalog.named(name).functions) == 0 && r.catalog.Builtins != "" {
 		return false
 	}
+	r.noteCurrval(name, nil)
 	r.function("", name, nil)
 	return true
 }

@@ -17,7 +17,7 @@ func checkPlain(t *testing.T, a *Analyzer, text string) bool {
 		return false
 	}
 	got, want := plain[0], parsed[0]
-	if len(parsed) != 1 || want.Flags&^got.Flags != 0 || want.Traits&^got.Traits&ShowsTemporarySchema != 0 ||
+	if len(parsed) != 1 || want.Flags&^got.Flags != 0 || want.Traits&^got.Traits&(ShowsTemporarySchema|ComparesTemporarySchema) != 0 ||
 		!covers(got.Gets, want.Gets) || !covers(got.Sets, want.Sets) || !covers(got.Sequences, want.Sequences) {
 		t.Fatalf("%s\nwithout the parser: %+v\nwith it: %+v", text, plain, parsed)
 	}
@@ -83,14 +83,29 @@ func FuzzPlainSelect(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) { checkPlain(t, a, text) })
 }
 
-func TestAnyCallThatCanTellShowsTheTemporarySchema(t *testing.T) {
+// A query that could show another's temporary schema is refused in a transaction that cannot move. Lookups of the catalogs must not be.
+func TestOnlyALookupByTheSearchPathShowsNoTemporarySchema(t *testing.T) {
 	a := AnalyzerOf(t, fixtureFor(t, 15).snapshot)
 	for query, shows := range map[string]bool{
-		"select from pg_namespace n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()": true,
-		"select from pg_namespace where not pg_is_other_temp_schema(oid)":                                         true,
-		"select from plain where a = any(current_schemas(true))":                                                  true,
-		"select from plain where a = any(current_schemas(false))":                                                 false,
-		"select from information_schema.tables":                                                                   false,
+		"select from pg_namespace where oid = pg_my_temp_schema()":                                                        true,
+		"select from pg_namespace where not pg_is_other_temp_schema(oid)":                                                 true,
+		"select from pg_namespace join pg_roles r on r.oid = nspowner where nspname = any(current_schemas(true))":         true,
+		"with s as (select oid from pg_namespace where not pg_is_other_temp_schema(oid)) table s":                         true,
+		"select from pg_namespace n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()":         true,
+		"select from (table pg_namespace) n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()": true,
+		"select from plain where a in (select unnest(current_schemas(true)) limit 1)":                                     true,
+		"select from plain where a in (select cardinality(current_schemas(true)))":                                        true,
+		"select from plain where a < any(select unnest(current_schemas(true)))":                                           true,
+		"select from plain where a = array(select unnest(current_schemas(true)))":                                         true,
+		"select from plain where a in (values (pg_my_temp_schema()))":                                                     true,
+
+		"select nspname = any(current_schemas(true)) from pg_type t join pg_namespace n on typnamespace = n.oid":               false,
+		"select from pg_class left join pg_namespace n on n.oid = relnamespace where nspname = any(current_schemas(true))":     false,
+		"select from pg_class where relnamespace in (select oid from pg_namespace where nspname = any(current_schemas(true)))": false,
+		"select from pg_class where not pg_is_other_temp_schema(relnamespace)":                                                 false,
+		"select from pg_namespace where nspname = any(current_schemas(false))":                                                 false,
+		"select from plain where a in (select unnest(current_schemas(true)))":                                                  false,
+		"select from information_schema.tables":                                                                                false,
 	} {
 		if parsed := Uncached(a, query, Lexing{}); parsed[0].Traits&ShowsTemporarySchema != 0 != shows {
 			t.Errorf("%s: got %+v", query, parsed)

@@ -95,6 +95,7 @@ func (w *walker) expression(node any) {
 		w.comparison(n)
 	case *pg.SubLink:
 		w.operator(n.OperName)
+		w.noteListedCall(n)
 	case *pg.SortBy:
 		w.operator(n.UseOp)
 	case *pg.TypeName:

@@ -47,7 +47,7 @@ func (st *Statement) isFollowed() bool {
 // keepWhole takes the statements of a text. If that may not be cut, and would have to be, they become
 // one, as in the body of a DO. With transaction control it is Unparsed, and so commits by itself.
 func (a *analysis) keepWhole(statements []Statement, s scanner, reads *[]int) []Statement {
-	if len(statements) < 2 || !ShowsText(statements) || !slices.ContainsFunc(statements, func(st Statement) bool { return st.isFollowed() }) {
+	if len(statements) < 2 || !GoesWhole(statements) || !slices.ContainsFunc(statements, func(st Statement) bool { return st.isFollowed() }) {
 		return statements
 	}
 	w := walker{analysis: a, top: &Statement{}}

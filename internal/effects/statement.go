@@ -17,6 +17,7 @@ func (w *walker) statement(tree *pg.Node) {
 		}
 		w.use(w.catalog.Always)
 		w.visit(tree)
+		w.noteListedSchemas(tree)
 	case *pg.Node_ExplainStmt:
 		// Even planning can run functions, and plans are the primary's to show.
 		w.Flags |= PrimaryOnly

@@ -4,18 +4,25 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // On a backend that lacks the session's value, currval and lastval raise 55000.
 // Code that traps the error would go on as if the session had drawn nothing.
 
 // readsSequence notes a call that may be of currval or lastval.
-func (w *walker) readsSequence(schema, function string, args arguments) {
+func (w *walker) readsSequence(n *pg.FuncCall, schema, function string, args arguments) {
 	if function != "currval" && function != "lastval" {
 		return
 	}
 	if w.top != nil {
 		w.top.Overloads = w.top.Overloads || schema == "" && w.catalog.Builtins != "" && len(w.find(function).functions) > 0
+		var arg *pg.Node
+		if len(n.Args) == 1 {
+			arg = n.Args[0]
+		}
+		w.noteCurrval(function, arg)
 		return
 	}
 	for _, text := range args.texts(0) {

@@ -106,6 +106,8 @@ type walker struct {
 	inCondition   bool           // the statement is the SELECT of one
 	sureSets      int            // those of Sets that the statement cannot skip
 	shownPIDs     int            // calls of pg_backend_pid() that are not just compared
+	comparedCall  *pg.FuncCall   // see noteComparedCall
+	ownCurrvals   []uint32       // see Statement.Currvals
 	inCatalog     bool           // the code is a stored function's
 	usesDefault   bool           // a DEFAULT was seen in place of a value
 	query         *pg.SelectStmt // the innermost SELECT
@@ -305,7 +307,7 @@ func (w *walker) finish() Statement {
 	w.settleNeeds(&s)
 	s.SplicesGiven = s.Splices && w.textInSight
 	s.Sets, s.Gets, s.Makes = distinct(s.Sets), distinct(s.Gets), sortedOnce(w.Makes)
-	s.GetsOwn, s.Traits = sortedOnce(w.GetsOwn), w.Traits
+	s.GetsOwn, s.Traits, s.Currvals = sortedOnce(w.GetsOwn), w.Traits, w.ownCurrvals
 	s.Declares, s.Retypes, s.Validates = sortedOnce(w.Declares), sortedOnce(w.Retypes), w.Validates
 	slices.SortFunc(s.Sequences, cmp.Compare)
 	s.Sequences = slices.Clone(slices.Compact(s.Sequences))

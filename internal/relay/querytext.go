@@ -9,28 +9,20 @@ import (
 	"holdfast/internal/wire"
 )
 
-// A message whose code may call current_query() is sent as its client wrote it, or not at all. The analysis leaves such a Query
-// nothing at which it would have to be cut. Its lastval and currval are the backend's, as they are within a function.
+// A message whose code may call current_query() is sent as its client wrote it, unless it needs a stand-in to work. The analysis leaves
+// such a Query nothing at which it would have to be cut, but for the EXECUTE of a statement that calls it.
 
 var (
-	errTextNeedsStandIn = explained(newError(codeUnsupported, "a statement that may call current_query() cannot use a function or view that the proxy answers for"),
-		"The statement did not run. The proxy would have to change its text, as for pg_backend_pid() or pg_stat_activity.", "Use separate statements.")
 	errTextNeedsCut = explained(newError(codeUnsupported, "a query that may call current_query() cannot be run whole"),
-		"The statement did not run. It is an EXECUTE among other statements, or may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
+		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
 	errCommitNeedsText = explained(newError(codeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
 
 // checkText refuses statements that cannot go as they are written.
 func (s *Session) checkText(stmts []effects.Statement) step {
-	w := s.w
-	if len(stmts) == 1 && w.amongSeveral() && effects.ShowsText(s.executes(&stmts[0])) {
-		return refuseWith(errTextNeedsCut)
-	}
-	switch replaced := effects.Replaced & (s.met() | effects.ComputedNames); {
+	switch w := s.w; {
 	case !effects.ShowsText(stmts):
-	case slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs&replaced != 0 }):
-		return refuseWith(errTextNeedsStandIn)
 	case anyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
 		return refuseWith(errTextNeedsCut)
 	case len(stmts) > 1 && w.values.Keeps(), anyOf(stmts, effects.ReadsSequence) && w.values.Differs():
@@ -39,9 +31,23 @@ func (s *Session) checkText(stmts []effects.Statement) step {
 	return step{}
 }
 
+// goesAsWritten reports whether statements that are about to run may call current_query(), and need no stand-in on their backend.
+func goesAsWritten(s *Session, stmts []effects.Statement) bool {
+	if !effects.ShowsText(stmts) {
+		return false
+	}
+	replaced := effects.Replaced & (s.met() | effects.ComputedNames)
+	lacked := func(oid uint32) bool {
+		return s.sequences.Lacked(func(has uint32) bool {
+			return (has == oid || oid == effects.AnyCurrval && has != session.Lastval) && !slices.Contains(s.w.delta.Advanced, has)
+		})
+	}
+	return !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs&replaced != 0 }) && !effects.AsksForEarlier(stmts, lacked)
+}
+
 // rewriteToRun is rewrite for statements that are about to run.
 func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.Rewritten {
-	if effects.ShowsText(stmts) {
+	if goesAsWritten(s, stmts) {
 		return nil
 	}
 	return s.rewrite(text, stmts)
@@ -49,7 +55,7 @@ func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.
 
 // textToBind returns what the backend must parse in place of a prepared statement, or nil. kept is a replay's text, if it has one.
 func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects.Statement) []byte {
-	if kept == nil && st.Source != nil && !st.SQL && effects.ShowsText(stmts) {
+	if kept == nil && st.Source != nil && !st.SQL && goesAsWritten(s, stmts) {
 		return st.Source
 	}
 	return kept

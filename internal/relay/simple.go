@@ -175,7 +175,7 @@ func (s *Session) runPiece() {
 	w := s.w
 	c := &w.script
 	all, end := c.query.Statements, c.next+1
-	if c.sets != nil || c.next == 0 && effects.ShowsText(all) {
+	if c.sets != nil || c.next == 0 && effects.GoesWhole(all) {
 		end = len(all)
 	}
 	for newRole := false; end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.next:end], all[end:]); end++ {

@@ -15,7 +15,7 @@ import (
 // sessions that have one, or whose transaction begins by making one. They get it scrubbed. See journal/temporary-schemas.md.
 //
 // Sequelize makes a temporary function in the middle of a block, and with many sessions would set backends apart faster than they can be
-// replaced. Past a rate, those stay shared. A statement that could tell then moves, or is refused.
+// replaced. Past a rate, those stay shared. A statement that could tell then moves, or is refused. A lookup of objects is not worth a transaction that has begun.
 
 // tempSchema is what a backend has of that.
 type tempSchema struct {
@@ -175,7 +175,7 @@ func (s *Session) checkTemporarySchema(stmts []effects.Statement) step {
 		switch st := &stmts[i]; {
 		case makesTempSchema(st):
 			return step{}
-		case st.Traits&effects.ShowsTemporarySchema == 0:
+		case st.Traits&effects.ShowsTemporarySchema == 0 && (st.Traits&effects.ComparesTemporarySchema == 0 || s.w.started || !s.movable()):
 		case s.movable():
 			return restartWith(needs{noTempSchema: true})
 		default:

@@ -53,6 +53,11 @@ func (s Sequences) Away(oid uint32) bool {
 	return slices.ContainsFunc(s, func(v sequenceValue) bool { return !v.held && (v.oid == oid || v.oid == Lastval && s.Last() == 0) })
 }
 
+// Lacked reports whether the session has a wanted value that its backend does not hold.
+func (s Sequences) Lacked(wanted func(oid uint32) bool) bool {
+	return slices.ContainsFunc(s, func(v sequenceValue) bool { return !v.held && wanted(v.oid) })
+}
+
 // Last returns the sequence that lastval is from, or zero if that is not known.
 func (s Sequences) Last() uint32 {
 	last := slices.IndexFunc(s, func(v sequenceValue) bool { return v.oid == Lastval })

@@ -17,6 +17,6 @@ A user's view counts as showing it. So does a comparison in a query of `pg_names
 **That left** a more intricate query that keeps the empty schema's row, later in a transaction. To refuse every comparison would fail the drivers' lookups of types. And a schema that
 was made only by `current_schema()` under a search path that begins with `pg_temp`. A bare `current_schemas(true)` that cannot move got 55000.
 
-**Fix.** Such a backend is [set apart](../temporary-schemas.md), and the list of queries is gone. That page has what is left.
+**Fix.** Such a backend is [set apart](../temporary-schemas.md), and the list of queries matters only past that page's bound. It has what is left.
 
 **Test.** The transcript `a-temporary-schema-is-not-shown-to-others`, the cases, and `TestAnyCallThatCanTellShowsTheTemporarySchema`.

@@ -169,7 +169,7 @@ func TestATemporaryFunctionLeavesItsBackendToThoseWhoMakeOne(t *testing.T) {
 			t.Errorf("the sessions used %d backends", len(backends))
 		}
 
-		// Sessions that make one late in a block soon stop costing a backend each. One that has none is then still shown none.
+		// Sessions that make one late in a block soon stop costing a backend each. One that has none can then look up a type, and is still shown none.
 		const count = "Bind - s | Execute - | Sync"
 		last := ""
 		testkit.Eventually(t, "a session gets the backend of the last", func() error {
@@ -186,7 +186,9 @@ func TestATemporaryFunctionLeavesItsBackendToThoseWhoMakeOne(t *testing.T) {
 		})
 		asker := pgtest.Connect(t, dsn)
 		asker.Exec(t, "begin", "insert into t values (4)")
-		if replies, err := asker.Do("Query select from pg_namespace n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()"); err != nil || replies.Failure() != "ERROR 55000" {
+		asker.Exec(t, "select nspname = any(current_schemas(true)) from pg_type t join pg_namespace n on typnamespace = n.oid where t.oid = 3802")
+		const failsIfShown = "Query select 1 / (count(*) = 0)::int from pg_namespace n left join pg_class on n.oid = relnamespace where n.oid = pg_my_temp_schema()"
+		if replies, err := asker.Do(failsIfShown); err != nil || replies.Failure() != "" && replies.Failure() != "ERROR 55000" {
 			t.Errorf("got %v, %v", replies, err)
 		}
 		asker.Exec(t, "rollback")

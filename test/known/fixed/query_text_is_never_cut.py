@@ -1,4 +1,4 @@
-"""A trigger's current_query() is the message that its client sent, or else the statement is refused before it runs (W1).
+"""A trigger's current_query() is the message that its client sent, unless that needs a stand-in to work (W1).
 
 Steps: each list of Queries runs in a session of its own, on a table with an audit trigger. Another session uses the backends in between.
 Expected: as directly. The audit has the text, the session has its state and its place in a block, and it keeps no backend.
@@ -6,7 +6,7 @@ Before: the audit had a piece of the Query, or a text with stand-ins.
 Versions: 15 and 18
 """
 
-from lib import Wire, ask, case, failed, message, query, refused, value, within
+from lib import Wire, ask, case, failed, message, query, value, within
 
 ADD = "INSERT INTO items (v) VALUES (1)"
 LATE = "INSERT INTO late VALUES (1)"
@@ -37,17 +37,21 @@ FORMS = [
     ([f"{LATE}; {LATE}"], [0, 0], "SELECT 1", 1),
     (["BEGIN", LATE, "end;"], [2], "SELECT 1", 1),
 ]
-# These may be refused.
-STAND_INS = [
-    ["INSERT INTO items (v) VALUES (pg_backend_pid())"],
-    ["SELECT nextval('other')", "INSERT INTO items (v) VALUES (lastval())"],
-    [f"PREPARE add AS {ADD}", "SELECT 1; EXECUTE add"],
+# The backend has the values that these ask for, though it lacks an earlier one. The audit must have the last INSERT.
+DRAWN = [
+    ["BEGIN", "INSERT INTO parent DEFAULT VALUES", f"INSERT INTO items (v) VALUES ({call})", "COMMIT"]
+    for call in ("currval('parent_id_seq')", "currval(pg_get_serial_sequence('parent', 'id'))")
+] + [
+    ["BEGIN; INSERT INTO parent DEFAULT VALUES; INSERT INTO items (v) VALUES (currval('parent_id_seq')); COMMIT"],
+    ["BEGIN; INSERT INTO parent DEFAULT VALUES; INSERT INTO items (v) VALUES (currval(pg_get_serial_sequence('parent', 'id'))); COMMIT"],
+    ["INSERT INTO parent DEFAULT VALUES; INSERT INTO items (v) VALUES (currval('parent_id_seq'))"],
+    ["PREPARE add AS INSERT INTO items (v) VALUES (currval('other'))", "EXECUTE add"],
     [f"PREPARE add AS {ADD}; EXECUTE add"],
 ]
 
 
 def steps(db):
-    db.setup("CREATE TABLE items (id serial, v int)", "CREATE TABLE late (v int)", "CREATE SEQUENCE other", "CREATE TABLE audit (query text)",
+    db.setup("CREATE TABLE items (id serial, v int)", "CREATE TABLE late (v int)", "CREATE TABLE parent (id serial)", "CREATE SEQUENCE other", "CREATE TABLE audit (query text)",
              "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (current_query()); RETURN NULL; END'",
              "CREATE TRIGGER note AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION note()",
              "CREATE CONSTRAINT TRIGGER note AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
@@ -69,11 +73,11 @@ def steps(db):
         got = run(session, texts), session.info.transaction_status.name, audit(), ask(session, question)
         if got != (None, "IDLE", [texts[i] for i in stored], answer):
             wrong.append((texts, got))
-    for texts in STAND_INS:
+    for texts in DRAWN:
         with db.connect() as session:
-            error, stored = run(session, texts), audit()
-        if stored != ([] if refused(error) else texts[-1:]):
-            wrong.append((texts, error, stored))
+            got = run(session, ["SELECT nextval('other'), nextval('parent_id_seq')", *texts]), audit()
+        if got != (None, [[text for text in texts if text != "COMMIT"][-1]]):
+            wrong.append((texts, got))
 
     sent = "BEGIN; COPY items (v) FROM STDIN; COMMIT"
     got = Wire(db.connect()).ask(query(sent), message(b"d", b"1\n"), message(b"c")), audit()
