@@ -54,6 +54,7 @@ DDL for publications was considered, since Debezium can make its own on that con
 
 ## The count of terminates
 
-After a worker's death, the server's count of terminated sessions decides whether unanswered work may run again. Behind the default rules it is not asked.
+After a worker's death, the server's count of terminated sessions decides whether unanswered work may run again. Behind the default rules it was at first not asked at all.
+The checker then saw a write commit that the superuser had terminated while its worker hung. So there it is asked too, and only up to 13 s after a promotion are forgiven, for the promotion's own.
 Elsewhere it no longer applies to a backend that the agent itself found alive.
-Forgiving all that is counted up to a term's start was written and dropped: a promotion's readers can exit later than that, and it could hide a real terminate.
+Forgiving that everywhere was written and dropped: a promotion's readers can exit later than that, and it could hide a real terminate.

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"time"
@@ -47,13 +48,15 @@ func (m *managed) Strangers(ctx context.Context) (strangers []server.Stranger, e
 	return strangers, err
 }
 
-// LastTerminates implements server.TerminateCounter. Only a direct connection can end a backend without its proxy's knowledge,
-// and the superuser's on this host is outside the promises.
+// LastTerminates implements server.TerminateCounter. A promotion's own cannot be told from others' of that moment.
+// They are forgiven where only the superuser on this host, who is outside the promises, could have sent any.
 func (m *managed) LastTerminates(ctx context.Context) (map[string]time.Time, error) {
+	last, err := m.Services.LastTerminates(ctx)
 	if !m.server.TakesDirectLogins() {
-		return map[string]time.Time{}, nil
+		last = maps.Clone(last)
+		maps.DeleteFunc(last, func(_ string, found time.Time) bool { return m.MayBePromotions(found) })
 	}
-	return m.Services.LastTerminates(ctx)
+	return last, err
 }
 
 // auditEntrance names the hosts from which a role can pass the proxies by, though agent.hba does not say so.

@@ -15,15 +15,19 @@ import (
 
 // A backend that is gone tells nobody why, but the server counts those that were terminated. The agent takes its own off that.
 
-const terminatesQuery = `select datname::text, pg_stat_get_db_sessions_killed(oid) from pg_database where pg_stat_get_db_sessions_killed(oid) > 0`
+const terminatesQuery = `select datname::text, pg_stat_get_db_sessions_killed(oid), pg_is_in_recovery() from pg_database
+where pg_stat_get_db_sessions_killed(oid) > 0 or datname = current_database()`
 
 // countedWithin is how long the count is expected to rise for a signal of the agent's. It does not if the backend was ending anyway.
 const countedWithin = 3 * time.Second
+
+const countEvery = 5 * time.Second
 
 type terminates struct {
 	looks     wait.Batcher[struct{}, map[string]time.Time]
 	mu        sync.Mutex
 	databases map[string]terminated
+	standbyAt time.Time             // when the server was last seen in recovery
 	ended     map[process]time.Time // the backends that the agent has found alive and terminated, and when
 }
 
@@ -88,6 +92,14 @@ func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, er
 	return last, err
 }
 
+// MayBePromotions reports whether a time from LastTerminates may be that of the readers whom the promotion has ended.
+func (s *Services) MayBePromotions(found time.Time) bool {
+	t := &s.terminates
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return found.Before(t.standbyAt.Add(2*countEvery + countedWithin))
+}
+
 // Ended implements server.TerminateCounter.
 func (s *Services) Ended(b control.Backend) bool {
 	t := &s.terminates
@@ -107,8 +119,10 @@ func (t *terminates) noteEnded(b control.Backend) {
 
 // followTerminates keeps an old one from passing for new.
 func (s *Services) followTerminates(ctx context.Context) {
-	for wait.Sleep(ctx, 5*time.Second) == nil {
-		_, _ = s.LastTerminates(ctx) // the next round asks again
+	for pause := time.Second; wait.Sleep(ctx, pause) == nil; {
+		if _, err := s.LastTerminates(ctx); err == nil { // or else it soon asks again
+			pause = countEvery
+		}
 	}
 }
 
@@ -117,10 +131,16 @@ func (s *Services) countTerminates([]struct{}) (map[string]time.Time, error) {
 	defer cancel()
 	var name string
 	var count int64
+	var standby bool
 	counts, began := map[string]int64{}, time.Now()
 	rows, _ := s.general.Query(ctx, terminatesQuery) // the rows carry the error
-	if _, err := pgx.ForEachRow(rows, []any{&name, &count}, func() error { counts[name] = count; return nil }); err != nil {
+	if _, err := pgx.ForEachRow(rows, []any{&name, &count, &standby}, func() error { counts[name] = count; return nil }); err != nil {
 		return nil, err
+	}
+	if standby {
+		s.terminates.mu.Lock()
+		s.terminates.standbyAt = time.Now()
+		s.terminates.mu.Unlock()
 	}
 	return s.terminates.note(counts, began), nil
 }

@@ -38,4 +38,4 @@ def steps(db):
     assert all(map(failed, answers)) and rows == [1, 1], f"the terminated writes got {answers}, and the rows are {rows}"
 
 
-case(steps)
+case(steps, hba=[])
