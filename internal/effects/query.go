@@ -79,7 +79,10 @@ func (w *walker) expression(node any) {
 			w.actOn(n, actRead)
 		}
 	case *pg.FuncCall:
-		w.call(n)
+		gets := len(w.Gets)
+		if w.call(n); w.readsListedSetting(n) {
+			w.Gets = w.Gets[:gets]
+		}
 	case *pg.RangeTableSample:
 		schema, name := w.qualified(n.Method)
 		w.function(schema, name, nil)
