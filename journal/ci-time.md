@@ -42,3 +42,18 @@ The cases run in CI again, last: the fixed ones must pass, and an open one that 
 
 `TestAMajorUpgradeGoesAsTheManualSays` began to fail on commit 72a1acf. PostgreSQL 15.20 gives every column the option `pg_attver`, and `pg_upgrade` of 18.6, which is older, refuses it. A plain 15.20 server shows the option too.
 The test clears it, and the manual says to upgrade to the newest minor release.
+
+## One queue
+
+Commit ea48181 took 35 minutes, in eight stages that each waited for their slowest test, and a mistake of formatting showed only at the end.
+
+| Change | Result |
+|---|---|
+| The linters, the list of known issues and the mutants' texts run beside the simulations, and a failure there ends the run | Kept. Two runs on a busy machine were refused after 294 and 158 s |
+| The last three stages are one queue, [`test/queue`](../test/queue), with a process for each test, longest first | Kept. Its first run passed all 907 tests beside a load of 130 to 230, in 25 minutes. They took 14,100 CPU seconds, so 32 cores need over 7 minutes |
+| A test takes a slot for each subtest that it may run at once, or for each core that it has kept busy | Kept. To admit tests by the machine's present load was not built: two runs would then differ in what runs together |
+| A direct control has one server in place of three | Kept. A start takes 2.5 CPU seconds in place of 5.7, and all 96 controls pass so |
+| Copy a template in place of `initdb` | Not built. It is 0.8 of those 5.7 s, and founding is the product's own code |
+| The timed tests on 16 cores, beside the queue on the others | Not tried. It needs five whole runs to judge |
+
+A wrong guess: `test2json` gives no elapsed times without `-t`, so the first run recorded none for subtests. The next would have run 314 cases two at a time.

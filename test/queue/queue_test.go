@@ -28,8 +28,8 @@ func TestNoFailureIsMissed(t *testing.T) {
 		if want := reports[name]; r.failed != (want != "") || !strings.Contains(r.report, want) {
 			t.Errorf("%s: failed is %t, and the report lacks %q:\n%s", name, r.failed, want, r.report)
 		}
-		if name == "TestFailsInASubtest" && r.parts != 3 {
-			t.Errorf("counted %d parts of 3", r.parts)
+		if name == "TestFailsInASubtest" && (r.parts != 3 || r.work == 0) {
+			t.Errorf("counted %d parts of 3, which took %v s", r.parts, r.work)
 		}
 	}
 }

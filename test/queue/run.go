@@ -24,7 +24,7 @@ const verbose = "ThatAreOpen"
 func (j job) run(ctx context.Context, width int, timeout time.Duration) result {
 	ctx, cancel := context.WithTimeout(ctx, timeout+time.Minute) // in case it leaves a process that keeps its output open
 	defer cancel()
-	command := exec.CommandContext(ctx, "go", "tool", "test2json", j.program, "-test.v=test2json", "-test.paniconexit0",
+	command := exec.CommandContext(ctx, "go", "tool", "test2json", "-t", j.program, "-test.v=test2json", "-test.paniconexit0",
 		"-test.run=^("+strings.Join(j.tests, "|")+")$", fmt.Sprint("-test.parallel=", width), fmt.Sprint("-test.timeout=", timeout))
 	command.Dir, command.WaitDelay = j.pkg, time.Minute
 	began := time.Now()

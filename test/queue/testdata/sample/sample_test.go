@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestPasses(*testing.T)    {}
@@ -20,7 +21,8 @@ func TestFailsInASubtest(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"a", "b", "c"} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); name == "b" {
+			t.Parallel()
+			if time.Sleep(20 * time.Millisecond); name == "b" {
 				t.Error("on purpose")
 			}
 		})
