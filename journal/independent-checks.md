@@ -210,3 +210,32 @@ Those 26 that are not known and lack no program then passed on dbece25, two at a
 
 In a crash under 40,000 sessions, with the builds in turn on an idle machine, the longest wait was 117, 137 and 117 ms on d17cdb0, and 119 and 104 ms on e453cbd. Each is the median of a run's crashes, and the worst were 142 and 237 ms.
 A third run of e453cbd was ended at its limit of 110 s, with no figures. The primary's CPU time was not measured again.
+
+## After the rules that replaced the cases
+
+Three testers, all models, had written none of it. The first runs were on starved cores, at a load of 130 to 240.
+
+| Check | Commit | Result |
+|---|---|---|
+| Clients' records, four runs | 01e7df39 | 48 faults and 61,948 acknowledged writes: none lost or doubled, and no wrong read. 128 waits passed 10 s, as 7 did in one run of ea48181 beside it. One write that the superuser had terminated [ran again](one-door.md#the-count-of-terminates) |
+| Two of those runs again, on cores that were not starved | 4f60e696 | 34 faults, 17 failovers and 317,448 acknowledged writes, with no violation. Not partitions, the staged scenarios, or PostgreSQL 15 |
+| Thirteen programs, beside ea48181 | 01e7df39 | No new pin, and no error without a fault. With both builds' crashes overlapping, 306 of 342 were rescued against 308 of 314. Seven programs with the builds in turn had all rescued on both |
+| An upgrade from ea48181 under load, in each order | 4f60e696 | No error for any client of a proxy |
+
+They found that the fixes had caused one silent loss, and errors or slowness in ordinary work:
+
+| Find | Now |
+|---|---|
+| On a slow link, the rewrite of an unlogged table got the primary replaced, and the table was emptied | [Fixed](unlogged-tables.md), with two more forms |
+| `holdfast commits` took a call that ran `ANALYZE` for autovacuum | [Fixed](incomplete-commits.md) |
+| pgjdbc's lookup of a type got 55000 beside temporary functions. The test that guarded it had been deleted with its code | [Fixed](temporary-schemas.md) |
+| `currval` and `pg_backend_pid()` failed under an audit trigger | They work, and the trigger may then store another text: `audit_trigger_stores_a_stand_in` |
+| `current_setting(name)` over `pg_settings` got 55000 after free text. A test had been rewritten to avoid such a read | Fixed for that view. Names from elsewhere are still refused |
+| A procedure that commits and splices a name waited for every foreign table | [Only for its own database's](sending-and-skipping.md) |
+| A domain in each of 2,000 schemas made a read take 62 ms | [1.1 ms](domains-in-the-check.md) |
+| A proxy with a route through a relay on loopback was shut out | Fixed |
+
+Three of those sat exactly where a test had been made narrower. The testers judged the other changed tests as strict as before, but for the cases on direct connections, which now show the refusal, and several on `holdfast commits`, which no longer check its status.
+Nobody else has judged the tests that these last fixes changed, or [the attempts](unseen-state.md) that followed the testers' verdict that some wrong answers had a fix left to try.
+
+Leads: 53300 came after up to 14 s, perhaps since a displaced waiter's limit in the queue starts again. A plain `SELECT` got 08007 in a failover. Both were on starved cores.
