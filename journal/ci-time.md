@@ -57,3 +57,15 @@ Commit ea48181 took 35 minutes, in eight stages that each waited for their slowe
 | The timed tests on 16 cores, beside the queue on the others | Not tried. It needs five whole runs to judge |
 
 A wrong guess: `test2json` gives no elapsed times without `-t`, so the first run recorded none for subtests. The next would have run 314 cases two at a time.
+
+Commit 6624ac50 passed on an idle machine in 30 minutes, with about 45 more cases than ea48181 had, and 70 that also run on 15. The aim of 22 is missed.
+
+| Stage | Seconds | The cores were idle |
+|---|---|---|
+| The checks and simulations | 114 | 33% |
+| The fault tests | 585 | 78% |
+| The other timed tests | 252 | 90% |
+| The queue | 867 | 41% |
+
+So what is left to gain is in the timed stages, which leave most cores idle for 14 minutes.
+`stalled_standby_leaves_no_primary` did not show its bug in this run or the queue's first. Nothing was done to fix it, so it stays open.
