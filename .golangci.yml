@@ -21,7 +21,7 @@ linters:
         - (net.Conn).SetDeadline
         - (net.Conn).SetReadDeadline
         - (net.Conn).SetWriteDeadline
-        - holdfast/internal/wait.Sleep # its error is that of the context
+        - holdfast/internal/shared/wait.Sleep # its error is that of the context
     nolintlint:
       require-explanation: true
       require-specific: true

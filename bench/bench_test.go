@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/drill/report"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestSummaryGivesMedianAndRange(t *testing.T) {

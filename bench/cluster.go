@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 
-	"holdfast/internal/config"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/local"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/drill/traffic"
+	"holdfast/internal/tools/local"
 )
 
 // Offsets from --port. The shared cluster takes the first local.PortSpan.

@@ -5,7 +5,7 @@ import (
 	"crypto/tls"
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 const (

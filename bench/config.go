@@ -6,7 +6,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"holdfast/internal/config"
+	"holdfast/internal/shared/config"
 )
 
 // withoutDefaults writes only the keys that differ from their defaults, since an earlier build refuses one that it does not know.

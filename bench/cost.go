@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"holdfast/internal/drill"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/drill"
+	"holdfast/internal/tools/drill/traffic"
 )
 
 // The cost comparisons ask what a transaction takes of each host's CPU. The primary's counts most: no second one can be added.

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/drill/report"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/drill/traffic"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
 )
 
 // A fault hits the primary, given its data directory and the process that manages it.

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/drill/report"
-	"holdfast/internal/local"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/local"
 )
 
 const (

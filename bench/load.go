@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A client is one session of a closed loop.

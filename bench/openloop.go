@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"holdfast/internal/drill"
-	"holdfast/internal/drill/report"
-	"holdfast/internal/drill/traffic"
+	"holdfast/internal/tools/drill"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/drill/traffic"
 )
 
 // load describes the drill's traffic through a target, with no session

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/config"
-	"holdfast/internal/drill"
-	drillfault "holdfast/internal/drill/fault"
-	"holdfast/internal/drill/history"
-	"holdfast/internal/drill/report"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/local"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/drill"
+	drillfault "holdfast/internal/tools/drill/fault"
+	"holdfast/internal/tools/drill/history"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/drill/traffic"
+	"holdfast/internal/tools/local"
 )
 
 // The peak comparisons offer a share of a cluster's own capacity, open-loop, through several proxies.

@@ -11,7 +11,7 @@ import (
 	"os/exec"
 	"slices"
 
-	"holdfast/internal/drill/report"
+	"holdfast/internal/tools/drill/report"
 )
 
 // A shard is one running 'holdfast drill load'.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
 )
 
 // A target is what clients connect to: a running pooler, or the primary itself.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/local"
+	"holdfast/internal/tools/local"
 )
 
 // bench is the cluster that all programs share.

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
 )
 
 // A cluster has three nodes and two proxies. It is run by the commands of the build that is measured, so that any will do.

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/local"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // forecasts runs each program alone, before any fault, and returns the share

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // errConflict is a program's own answer to two users who edit one thing. It is not a failure.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // rateRuns is how often each side runs. They take turns, and the median counts.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A program is one application, with the traffic of its users.

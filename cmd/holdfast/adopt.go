@@ -9,7 +9,7 @@ import (
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/config"
+	"holdfast/internal/shared/config"
 )
 
 func init() {

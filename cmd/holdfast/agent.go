@@ -19,7 +19,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/priority"
 	"holdfast/internal/agent/signals"
-	"holdfast/internal/config"
+	"holdfast/internal/shared/config"
 )
 
 const (

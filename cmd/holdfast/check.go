@@ -12,9 +12,9 @@ import (
 	"unicode"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/config"
-	"holdfast/internal/control/client"
-	"holdfast/internal/login"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/shared/login"
 )
 
 func init() {

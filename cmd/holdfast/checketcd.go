@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"holdfast/internal/agent"
-	"holdfast/internal/cluster"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
 )
 
 // etcd judges the members that the embedded etcd has, which need not be those of any file.

@@ -12,10 +12,10 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/shared/wait"
 )
 
 // directLogins lists who has passed the proxies by. It asks the server itself, so that it can be run before the agents are upgraded.

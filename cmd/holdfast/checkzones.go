@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
 )
 
 // zoneRisks says what the loss of one zone would do, given the zone of each voter and of each etcd member.

@@ -13,9 +13,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
 )
 
 const commitTime = "2006-01-02T15:04:05.000000Z07:00"

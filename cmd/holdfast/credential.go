@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"holdfast/internal/agent"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
 )
 
 func init() {

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/minidb"
+	"holdfast/internal/agent/minidb"
 )
 
 func init() {

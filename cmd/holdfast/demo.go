@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"holdfast/internal/demo"
+	"holdfast/internal/tools/demo"
 )
 
 func init() {

@@ -14,12 +14,12 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"holdfast/internal/drill"
-	"holdfast/internal/drill/fault"
-	"holdfast/internal/drill/history"
-	"holdfast/internal/drill/report"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/local"
+	"holdfast/internal/tools/drill"
+	"holdfast/internal/tools/drill/fault"
+	"holdfast/internal/tools/drill/history"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/drill/traffic"
+	"holdfast/internal/tools/local"
 )
 
 func init() {

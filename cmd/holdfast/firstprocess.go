@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/keeper"
+	"holdfast/internal/proxy/keeper"
 )
 
 // runAsFirstProcess is for a container. Its first process inherits every orphan, and must collect them. That would take the exit statuses

@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/observe"
+	"holdfast/internal/agent/observe"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
 )
 
 // runObserver is the agent under Patroni.

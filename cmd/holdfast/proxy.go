@@ -6,9 +6,9 @@ import (
 	"flag"
 	"os"
 
-	"holdfast/internal/config"
-	"holdfast/internal/keeper"
 	"holdfast/internal/proxy"
+	"holdfast/internal/proxy/keeper"
+	"holdfast/internal/shared/config"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"flag"
 	"fmt"
 
-	"holdfast/internal/config"
+	"holdfast/internal/shared/config"
 )
 
 func init() {

@@ -16,12 +16,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/commitmode"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/local"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/commitmode"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/tools/local"
 )
 
 // shownFailovers is how many of the latest failovers the table lists.

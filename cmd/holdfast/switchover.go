@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent"
-	"holdfast/internal/config"
+	"holdfast/internal/shared/config"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"holdfast/internal/local"
+	"holdfast/internal/tools/local"
 )
 
 func init() {

@@ -26,7 +26,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holdfast/internal/netloop"
+	"holdfast/internal/proxy/netloop"
 )
 
 var modes = []string{"bare", "bare-timeout", "netloop", "goroutine"}

@@ -10,7 +10,7 @@ import (
 	"log"
 	"os"
 
-	"holdfast/internal/drill/history"
+	"holdfast/internal/tools/drill/history"
 )
 
 func main() {

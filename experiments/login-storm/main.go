@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/wire"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wire"
 )
 
 func must[T any](v T, err error) T {

@@ -14,11 +14,11 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/server"
-	"holdfast/internal/dirlock"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/server"
+	"holdfast/internal/shared/dirlock"
+	"holdfast/internal/shared/wait"
 )
 
 // ErrRestart, as the cause of Run's context or as its result, means that the

@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/server"
-	"holdfast/internal/httpjson"
-	"holdfast/internal/login"
-	"holdfast/internal/rawio"
-	"holdfast/internal/retransmit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/server"
+	"holdfast/internal/shared/httpjson"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/rawio"
+	"holdfast/internal/shared/retransmit"
+	"holdfast/internal/shared/wait"
 )
 
 // The agents' own protocol. The number is its version.

@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent"
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // vault is a folder of PostgreSQL's user, for an archive, a backup and what is restored from them.

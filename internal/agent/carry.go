@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 const (

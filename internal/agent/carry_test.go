@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/loggate"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAnAcknowledgedAlterSystemSurvivesACrash(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/httpjson"
-	"holdfast/internal/retransmit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/httpjson"
+	"holdfast/internal/shared/retransmit"
+	"holdfast/internal/shared/wait"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
 )
 
 func TestAddOutwaitsAnEtcdThatIsTakingInAMember(t *testing.T) {

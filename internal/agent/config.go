@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // Engines that an agent can run.

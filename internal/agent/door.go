@@ -4,7 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 
-	"holdfast/internal/login"
+	"holdfast/internal/shared/login"
 )
 
 // door is nil for the built-in database, whose passwords never change and which knows no certificates.

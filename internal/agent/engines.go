@@ -15,8 +15,8 @@ import (
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/control/server"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/control/server"
 )
 
 // newEngine returns the named engine, and its server as the proxies need it.

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/control/server"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/server"
 )
 
 var _ server.Doorkeeper = (*managed)(nil)

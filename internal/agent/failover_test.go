@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestEveryKindOfPrimaryFailureEndsInANewEpoch(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/server"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/server"
+	"holdfast/internal/shared/wait"
 )
 
 // published is the loop's state as other goroutines may read it.

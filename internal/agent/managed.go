@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/wait"
 )
 
 // managed is the services of a PostgreSQL server, with what only the agent that runs it knows.

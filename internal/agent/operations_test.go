@@ -20,9 +20,9 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // command runs the binary as an operator would.

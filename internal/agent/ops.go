@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // startOp cancels the op in flight and runs this one after it.

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 const resolveInterval = 250 * time.Millisecond

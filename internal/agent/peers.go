@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
 )
 
 const (

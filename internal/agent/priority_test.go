@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // niceness is that of the process's most favoured thread, of its least favoured, and of its session.

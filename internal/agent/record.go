@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
 )
 
 // rereadInterval bounds how long a change that the watch missed goes unseen.

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAnAgentOutlivesARestartOnAPortInUseAndReloadsDuringOne(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func (r *rig) awaitNode(name, what string, ok func(control.NodeStatus) bool) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
 )
 
 const stateFile = "agent.json"

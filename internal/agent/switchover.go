@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/wait"
 )
 
 const (

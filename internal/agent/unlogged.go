@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/wait"
 )
 
 // How long the traffic is held to make unlogged tables logged: by a switchover, which can be refused, and by a stop.

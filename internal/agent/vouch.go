@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
 )
 
 // vouchInterval spaces a primary's looks for the answers to its next heartbeat.

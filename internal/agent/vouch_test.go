@@ -6,11 +6,11 @@ import (
 	"net"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAgentsVouchOnlyForAnEpochThatStands(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 	"net"
 	"time"
 
-	"holdfast/internal/admin"
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/session"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/admin"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wire"
 )
 
 var errNoRoom = &wire.Error{Severity: wire.SeverityFatal, Code: "53300", Message: "sorry, too many clients already"}

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wire"
 )
 
 // arrivalGap is the longest that a worker is expected to wait for the next session of another's.

@@ -8,15 +8,15 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/checkpoint"
-	"holdfast/internal/control"
-	"holdfast/internal/effects"
-	"holdfast/internal/keeper"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/session"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/keeper"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wire"
 )
 
 // arrivals takes in the sessions of a worker that has died, or is being upgraded.

@@ -14,11 +14,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/probe"
-	"holdfast/internal/relay"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
 )
 
 // backendSettings override the defaults of the role and the database.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"holdfast/internal/control"
-	"holdfast/internal/effects"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
 )
 
 func (w world) Catalog(database string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error)) {

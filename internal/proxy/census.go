@@ -3,7 +3,7 @@ package proxy
 import (
 	"context"
 
-	"holdfast/internal/control"
+	"holdfast/internal/shared/control"
 )
 
 func (w world) Census(q control.Question, done func(*control.Census, error)) {

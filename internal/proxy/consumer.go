@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/effects"
-	"holdfast/internal/probe"
-	"holdfast/internal/wire"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
 )
 
 // A commit on a replication connection would have no marker, and need not wait for the standbys. So there is none that has written:

@@ -7,9 +7,9 @@ import (
 	"net"
 	"os"
 
-	"holdfast/internal/effects"
-	"holdfast/internal/session"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package proxy
 import (
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/handover"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/handover"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
 )
 
 const (

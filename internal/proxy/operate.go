@@ -3,9 +3,9 @@ package proxy
 import (
 	"context"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control/client"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control/client"
 )
 
 // operator is the proxy as the admin package sees it.

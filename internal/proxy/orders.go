@@ -6,8 +6,8 @@ import (
 	"os"
 	"sync"
 
-	"holdfast/internal/handover"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/handover"
+	"holdfast/internal/proxy/relay"
 )
 
 // ordersSocket is the name under which a successor is offered, among the listeners, a channel for its

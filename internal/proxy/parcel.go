@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/session"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
 )
 
 // parcel is a session as a proxy of handover.Format 1 sends it, beside its socket.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/login"
-	"holdfast/internal/session"
-	"holdfast/internal/testkit"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/tools/testkit"
 )
 
 // formatOne is what testdata/parcel-1.gob holds. That file is as the first

@@ -17,15 +17,15 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/admin"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/handover"
-	"holdfast/internal/keeper"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/admin"
+	"holdfast/internal/proxy/handover"
+	"holdfast/internal/proxy/keeper"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/shared/login"
 )
 
 // Proxy is one worker of a proxy. Package keeper has the other process.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/control"
+	"holdfast/internal/shared/control"
 )
 
 // reachTimeouts are those of the attempts. A lost packet or two must not pass for a cut, and nor must a distant host.

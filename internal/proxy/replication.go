@@ -10,12 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/wait"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/shared/wire"
 )
 
 // A logical replication connection goes to the primary, by the rules of consumer. It ends with that epoch or this process,

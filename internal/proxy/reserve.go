@@ -3,7 +3,7 @@ package proxy
 import (
 	"context"
 
-	"holdfast/internal/control"
+	"holdfast/internal/shared/control"
 )
 
 func (w world) Reserve(r control.Reservation, done func(granted bool)) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"holdfast/internal/admin"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/netloop"
+	"holdfast/internal/proxy/admin"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
 )
 
 // roleRedial is the pause after an attempt to open the stream of roles.

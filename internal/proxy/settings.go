@@ -7,12 +7,12 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/admin"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/pool"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/admin"
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
 )
 
 // hold is the longest that a statement waits for a primary. It is a promise, not a setting.

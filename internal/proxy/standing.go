@@ -5,9 +5,9 @@ import (
 	"encoding/gob"
 	"slices"
 
-	"holdfast/internal/checkpoint"
-	"holdfast/internal/config"
-	"holdfast/internal/control"
+	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
 )
 
 // standing is what operators have told a worker. The one that replaces it after its death goes by the same,

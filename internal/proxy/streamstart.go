@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"sync/atomic"
 
-	"holdfast/internal/wire"
+	"holdfast/internal/shared/wire"
 )
 
 // A subscriber's apply worker learns the slot's confirmed position from the keepalive with which a stream begins. If it has a moment

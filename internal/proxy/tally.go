@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
 )
 
 // absentTimeout is the wait for a standby that serves no reads at present, and most likely is down.

@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"runtime"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
 )
 
 // admissionTime is ample for an agent to hear that this proxy shows nothing, and to have its server admit the address.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/control"
-	"holdfast/internal/probe"
-	"holdfast/internal/relay"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/probe"
 )
 
 // A login is used for so many looks, since a procedure that commits in a loop can be signalled only between two commits.

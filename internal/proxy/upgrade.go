@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/handover"
-	"holdfast/internal/netloop"
+	"holdfast/internal/proxy/handover"
+	"holdfast/internal/proxy/netloop"
 )
 
 const (

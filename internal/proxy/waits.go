@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"holdfast/internal/control"
+	"holdfast/internal/shared/control"
 )
 
 func (w world) WaitingForTables(node string, pids []uint32, done func(int)) {

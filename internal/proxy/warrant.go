@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/login"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/wait"
-	"holdfast/internal/wire"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/shared/wire"
 )
 
 const (

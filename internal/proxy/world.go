@@ -6,11 +6,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"holdfast/internal/control"
-	"holdfast/internal/effects"
-	"holdfast/internal/netloop"
-	"holdfast/internal/relay"
-	"holdfast/internal/wait"
+	"holdfast/internal/proxy/netloop"
+	"holdfast/internal/proxy/relay"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wait"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // run returns the command's output, both streams together, and its exit status.

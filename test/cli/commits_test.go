@@ -14,10 +14,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestCommitsListsTheLastOfEachClientOfALostProxy(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // rewrite saves a changed copy of the configuration at from.

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestCommitsFailsUnlessEachCommitIsAccountedFor(t *testing.T) {

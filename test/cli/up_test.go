@@ -16,9 +16,9 @@ import (
 
 	_ "github.com/lib/pq"
 
-	"holdfast/internal/control"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func eachEngine(t *testing.T, test func(t *testing.T, flags ...string)) {

@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // The zones are db1 and db4, db2 and db5, and db3. Only the first three vote, and db4 is for reports.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/session"
+	"holdfast/internal/proxy/session"
 	"holdfast/test/pgtest"
 )
 

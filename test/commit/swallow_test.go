@@ -2,7 +2,7 @@ package commit
 
 import (
 	"errors"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 	"strings"
 	"testing"

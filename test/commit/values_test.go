@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/replay"
-	"holdfast/internal/testkit"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

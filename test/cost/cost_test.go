@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/commitmode"
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/probe"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/commitmode"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -17,8 +17,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/effects"
-	"holdfast/internal/httpjson"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/httpjson"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/drill/fault"
-	"holdfast/internal/drill/history"
-	"holdfast/internal/drill/report"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/drill/fault"
+	"holdfast/internal/tools/drill/history"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // builtin stands for the built-in engine among PostgreSQL's versions.

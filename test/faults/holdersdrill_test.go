@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/drill/report"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/testkit"
 )
 
 // These faults leave the hosts up, and all of this traffic's notifications have copies. So none of the reasons

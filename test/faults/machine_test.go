@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // watchMachine returns a description of how all cores have spent the time since. Nothing else

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // Nothing is read, so the proxy has no other reason to log in to a standby.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

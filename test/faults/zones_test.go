@@ -3,7 +3,7 @@ package faults_test
 import (
 	"testing"
 
-	"holdfast/internal/drill/fault"
+	"holdfast/internal/tools/drill/fault"
 )
 
 // Each fault's first round strikes the primary's zone.

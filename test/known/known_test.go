@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // python is the one that Debian's drivers are for.

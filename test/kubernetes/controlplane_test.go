@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // The addresses are within the test's own network.

@@ -23,8 +23,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/net/dns/dnsmessage"
 
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/testkit"
 )
 
 // dnsLag is how long a new pod's name has no address, or its last one.

@@ -21,9 +21,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/control"
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/testkit"
 )
 
 var image = flag.String("image", "", "what scripts/image has built")

@@ -3,8 +3,8 @@ package limits
 import (
 	"cmp"
 	"fmt"
-	"holdfast/internal/config"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 	"strings"
 	"sync"

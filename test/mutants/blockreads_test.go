@@ -4,11 +4,11 @@ import "testing"
 
 func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 	const (
-		rules, delegate, analysis = "relay/blockreads.go", "relay/delegate.go", "effects/locked.go"
+		rules, delegate, analysis = "proxy/relay/blockreads.go", "proxy/relay/delegate.go", "shared/effects/locked.go"
 
-		bySimulation = "./internal/relay/simulation TestPromisesHoldWhenReplicasAnswerReadsInBlocks"
+		bySimulation = "./internal/proxy/relay/simulation TestPromisesHoldWhenReplicasAnswerReadsInBlocks"
 		byServers    = "./test/protocol TestReplicasAnswerReadsWithinBlocks/pg18/"
-		byAnalysis   = "./internal/effects TestWhichTablesAReadLocks"
+		byAnalysis   = "./internal/shared/effects TestWhichTablesAReadLocks"
 	)
 	tryMutants(t, []mutation{
 		{rules, "!slices.Contains(reads.locked, table) })", "false })", bySimulation},
@@ -18,7 +18,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{rules, "db.changes == s.w.reads.changes && ", "", byServers + "names"},
 		{rules, "min(d, limit/200)", "d", byServers + "timeouts"},
 		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
-		{delegate, "s.w.reads.delegate == nil || s.primaryShowsEnough()", "true", "./internal/relay/simulation TestABlockSeesOnThePrimary"},
+		{delegate, "s.w.reads.delegate == nil || s.primaryShowsEnough()", "true", "./internal/proxy/relay/simulation TestABlockSeesOnThePrimary"},
 		{delegate, "s.floor, s.seen, s.reader;", "1, s.seen, s.reader;", bySimulation},
 		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
 		{delegate, "own.w == nil && !isWholeResult(d.reply) || ", "", byServers + "replies"},

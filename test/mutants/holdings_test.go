@@ -3,7 +3,7 @@ package mutants
 import "testing"
 
 const (
-	byLockScene = "./internal/relay/simulation TestHoldersAndListenersInRareScenes"
+	byLockScene = "./internal/proxy/relay/simulation TestHoldersAndListenersInRareScenes"
 	byTapped    = "./test/faults TestAdvisoryLocksAcrossAFailover/18/"
 	byHolders   = "./test/faults TestHoldersAndListenersWithTheDefaults/18/"
 	byRivals    = "./test/faults TestADirectCommitAheadOfAReplay/pg18/"
@@ -11,29 +11,29 @@ const (
 
 // holdingRules has a mutant for each rule by which locks and listeners outlive a backend.
 var holdingRules = []mutation{
-	{"control/claim.go", "e.PID != b.PID", "false", byLockScene},
-	{"control/claim.go", "case e.Notifications == nil:", "case false:", byTapped + "a_listener"},
-	{"control/claim.go", `refusal, missed = "", nil`, `refusal = ""`, byLockScene},
-	{"control/claim.go", `case e.Database == "":`, "case false:", byTapped + "a_listener"},
-	{"control/claim.go", "from > c.Since.LSN", "false", "./internal/control/server TestAClaimIsJudged"},
-	{"relay/copies.go", " && !c.doubted", "", byTapped + "a_listener"},
-	{"control/claim.go", "e.Assurance&NoUnloggedLock == 0", "false", byTapped + "a_claim_is_refused"},
-	{"relay/retake.go", "switch follows := f.Follows == c.epoch && f.Epoch == c.epoch+1; {", "f = &control.Frontier{Epoch: f.Epoch, Replaying: true}\nswitch follows := true; {", byLockScene},
-	{"relay/retake.go", " && f.Epoch == c.epoch+1", "", byLockScene},
-	{"relay/retake.go", "!step.follows && ", "", byLockScene},
-	{"relay/retake.go", "case frees == 0 || frees < lock.Count:", "case true:", byTapped + "a_lock_whose_release"},
-	{"relay/advisory.go", "w.round, w.rowsSince = s.r.seals.join(), true", "", byLockScene},
-	{"relay/advisory.go", "step.mayFreeOneOf(held.Uncounted())", "false", byHolders + "idle_holders"},
-	{"relay/pins.go", "st.Hidden&effects.Notifies != 0", "false", byTapped + "a_listener"},
-	{"relay/lifesigns.go", "l.end = endedAlone", "", byTapped + "a_claim_is_refused"},
-	{"relay/lifesigns.go", " && l.endToEnd", "", byTapped + "by_default"},
-	{"relay/lifesigns.go", " && l.backlog < leastBuffered", "", byHolders + "so_is_one_whose"},
-	{"control/pgservices/placeholder.go", "return d.passed[exclusive] == pid, nil", "return true, nil", byTapped + "unless"},
-	{"control/pgservices/placeholder.go", "err != nil || !first", "err != nil", byTapped + "a_direct_connection"},
-	{"control/pgservices/placeholder.go", "results[1].CommandTag.RowsAffected() == 0", "results[1].CommandTag.RowsAffected() < 0", "./internal/control/pgservices TestALockTakenOnAPrimary"},
-	{"control/pgservices/rivals.go", "for _, xid := range writer.XIDs {", "for _, xid := range writer.XIDs[:1] {", byRivals + "it_changes_a_row"},
-	{"control/pgservices/rivals.go", "or locktype = 'advisory' and", "or false and", byRivals + "it_has_had_an"},
-	{"relay/locks.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
+	{"shared/control/claim.go", "e.PID != b.PID", "false", byLockScene},
+	{"shared/control/claim.go", "case e.Notifications == nil:", "case false:", byTapped + "a_listener"},
+	{"shared/control/claim.go", `refusal, missed = "", nil`, `refusal = ""`, byLockScene},
+	{"shared/control/claim.go", `case e.Database == "":`, "case false:", byTapped + "a_listener"},
+	{"shared/control/claim.go", "from > c.Since.LSN", "false", "./internal/shared/control/server TestAClaimIsJudged"},
+	{"proxy/relay/copies.go", " && !c.doubted", "", byTapped + "a_listener"},
+	{"shared/control/claim.go", "e.Assurance&NoUnloggedLock == 0", "false", byTapped + "a_claim_is_refused"},
+	{"proxy/relay/retake.go", "switch follows := f.Follows == c.epoch && f.Epoch == c.epoch+1; {", "f = &control.Frontier{Epoch: f.Epoch, Replaying: true}\nswitch follows := true; {", byLockScene},
+	{"proxy/relay/retake.go", " && f.Epoch == c.epoch+1", "", byLockScene},
+	{"proxy/relay/retake.go", "!step.follows && ", "", byLockScene},
+	{"proxy/relay/retake.go", "case frees == 0 || frees < lock.Count:", "case true:", byTapped + "a_lock_whose_release"},
+	{"proxy/relay/advisory.go", "w.round, w.rowsSince = s.r.seals.join(), true", "", byLockScene},
+	{"proxy/relay/advisory.go", "step.mayFreeOneOf(held.Uncounted())", "false", byHolders + "idle_holders"},
+	{"proxy/relay/pins.go", "st.Hidden&effects.Notifies != 0", "false", byTapped + "a_listener"},
+	{"proxy/relay/lifesigns.go", "l.end = endedAlone", "", byTapped + "a_claim_is_refused"},
+	{"proxy/relay/lifesigns.go", " && l.endToEnd", "", byTapped + "by_default"},
+	{"proxy/relay/lifesigns.go", " && l.backlog < leastBuffered", "", byHolders + "so_is_one_whose"},
+	{"shared/control/pgservices/placeholder.go", "return d.passed[exclusive] == pid, nil", "return true, nil", byTapped + "unless"},
+	{"shared/control/pgservices/placeholder.go", "err != nil || !first", "err != nil", byTapped + "a_direct_connection"},
+	{"shared/control/pgservices/placeholder.go", "results[1].CommandTag.RowsAffected() == 0", "results[1].CommandTag.RowsAffected() < 0", "./internal/shared/control/pgservices TestALockTakenOnAPrimary"},
+	{"shared/control/pgservices/rivals.go", "for _, xid := range writer.XIDs {", "for _, xid := range writer.XIDs[:1] {", byRivals + "it_changes_a_row"},
+	{"shared/control/pgservices/rivals.go", "or locktype = 'advisory' and", "or false and", byRivals + "it_has_had_an"},
+	{"proxy/relay/locks.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
 }
 
 func TestEachRuleForHoldingsHasItsMutant(t *testing.T) { tryMutants(t, holdingRules) }

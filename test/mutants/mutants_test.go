@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 var patched = regexp.MustCompile(`(?m)^\+\+\+ b/(.+)$`)

@@ -8,15 +8,15 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 var kill = flag.Bool("kill", false, "run the tests on each mutant of a rule, which takes ten minutes")
 
 // The tests that must fail, by the package and the start of the name.
 const (
-	byUnit       = "./internal/generated "
-	bySimulation = "./internal/relay/simulation TestKeptIDs"
+	byUnit       = "./internal/proxy/generated "
+	bySimulation = "./internal/proxy/relay/simulation TestKeptIDs"
 	byFailover   = "./test/commit TestReplayKeepsGeneratedValues/pg18/"
 )
 
@@ -25,35 +25,35 @@ type mutation struct{ file, rule, without, caught string }
 
 // valueRules has a mutant for each rule by which a replay keeps generated values.
 var valueRules = []mutation{
-	{"generated/values.go", "e.end > 0 && e.end <= told", "e.end > 0", bySimulation},
-	{"generated/admit.go", "v.current[oid] = session.Lost", "_ = oid", byUnit + "TestAnError"},
-	{"generated/admit.go", "!descends && last < s.most", "false", byUnit + "TestOnlyWhat"},
-	{"generated/admit.go", "case overlap(v.drawn, kept), ", "case ", byFailover + "an_unseen_draw"},
-	{"generated/admit.go", ", overlap(p.rest.Sequences, kept):", ":", byFailover + "an_unseen_draw_beside"},
-	{"generated/admit.go", "unseen || p.rest.Flags&effects.ReadsSequence != 0", "unseen", byFailover + "a_function's_lastval"},
-	{"generated/admit.go", ", len(kept) > 0 && v.lateReads:", ":", byFailover + "a_deferred"},
-	{"generated/admit.go", "p.byLastval && len(p.rest.Sequences) > 0", "false", byFailover + "lastval_may_be"},
-	{"generated/admit.go", " || overlap(slices.Concat(draws, q.lateDraws), []uint32{oid})", "", byFailover + "lastval_beside"},
-	{"generated/admit.go", " || p.rest.Flags&effects.TransactionTime != 0", "", byFailover + "a_trigger's_time"},
-	{"generated/admit.go", " || p.bindsTime", "", byFailover + "the_parameter_now"},
-	{"generated/admit.go", "if v.rewrites && ", "if false && ", byFailover + "no_right"},
-	{"generated/insert.go", "row[i], in.fills = clone(expression), true", "row[i] = clone(expression)", byFailover + "an_unseen_default"},
-	{"generated/insert.go", `== "excluded" &&`, `== "" &&`, byFailover + "an_upsert_uses"},
-	{"generated/insert.go", "return !in.table.Triggered()\n", "return true\n", byFailover + "an_upsert's_trigger"},
-	{"generated/insert.go", "case in.table.MayReplace(name), ", "case ", byFailover + "a_trigger_replaces"},
-	{"generated/insert.go", "in.query == nil && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
-	{"generated/tree.go", "'one row too many'", "null", byFailover + "a_trigger_sends"},
-	{"generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
-	{"generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
-	{"generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
-	{"generated/readback.go", "!in.leavesAlone(tree, st, columns) || ", "", byFailover + "overwritten"},
-	{"generated/readback.go", " && onlyColumns(n)", "", byFailover + "an_empty_set"},
-	{"generated/readback.go", " && in.names(n.UpdateStmt.Relation)", "", byFailover + "a_view_moves"},
-	{"generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
-	{"generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
-	{"generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
-	{"generated/plan.go", "p.mayConvert || p.bindsTime", "p.bindsTime", byFailover + "a_computed_now"},
-	{"relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
+	{"proxy/generated/values.go", "e.end > 0 && e.end <= told", "e.end > 0", bySimulation},
+	{"proxy/generated/admit.go", "v.current[oid] = session.Lost", "_ = oid", byUnit + "TestAnError"},
+	{"proxy/generated/admit.go", "!descends && last < s.most", "false", byUnit + "TestOnlyWhat"},
+	{"proxy/generated/admit.go", "case overlap(v.drawn, kept), ", "case ", byFailover + "an_unseen_draw"},
+	{"proxy/generated/admit.go", ", overlap(p.rest.Sequences, kept):", ":", byFailover + "an_unseen_draw_beside"},
+	{"proxy/generated/admit.go", "unseen || p.rest.Flags&effects.ReadsSequence != 0", "unseen", byFailover + "a_function's_lastval"},
+	{"proxy/generated/admit.go", ", len(kept) > 0 && v.lateReads:", ":", byFailover + "a_deferred"},
+	{"proxy/generated/admit.go", "p.byLastval && len(p.rest.Sequences) > 0", "false", byFailover + "lastval_may_be"},
+	{"proxy/generated/admit.go", " || overlap(slices.Concat(draws, q.lateDraws), []uint32{oid})", "", byFailover + "lastval_beside"},
+	{"proxy/generated/admit.go", " || p.rest.Flags&effects.TransactionTime != 0", "", byFailover + "a_trigger's_time"},
+	{"proxy/generated/admit.go", " || p.bindsTime", "", byFailover + "the_parameter_now"},
+	{"proxy/generated/admit.go", "if v.rewrites && ", "if false && ", byFailover + "no_right"},
+	{"proxy/generated/insert.go", "row[i], in.fills = clone(expression), true", "row[i] = clone(expression)", byFailover + "an_unseen_default"},
+	{"proxy/generated/insert.go", `== "excluded" &&`, `== "" &&`, byFailover + "an_upsert_uses"},
+	{"proxy/generated/insert.go", "return !in.table.Triggered()\n", "return true\n", byFailover + "an_upsert's_trigger"},
+	{"proxy/generated/insert.go", "case in.table.MayReplace(name), ", "case ", byFailover + "a_trigger_replaces"},
+	{"proxy/generated/insert.go", "in.query == nil && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
+	{"proxy/generated/tree.go", "'one row too many'", "null", byFailover + "a_trigger_sends"},
+	{"proxy/generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
+	{"proxy/generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
+	{"proxy/generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
+	{"proxy/generated/readback.go", "!in.leavesAlone(tree, st, columns) || ", "", byFailover + "overwritten"},
+	{"proxy/generated/readback.go", " && onlyColumns(n)", "", byFailover + "an_empty_set"},
+	{"proxy/generated/readback.go", " && in.names(n.UpdateStmt.Relation)", "", byFailover + "a_view_moves"},
+	{"proxy/generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
+	{"proxy/generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
+	{"proxy/generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
+	{"proxy/generated/plan.go", "p.mayConvert || p.bindsTime", "p.bindsTime", byFailover + "a_computed_now"},
+	{"proxy/relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
 }
 
 func TestEachRuleForGeneratedValuesHasItsMutant(t *testing.T) { tryMutants(t, valueRules) }

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 var brokenPromise = regexp.MustCompile(`seed \d+: .*(without the acknowledged commit|after a later one was announced|under its lease)`)
@@ -23,7 +23,7 @@ func TestTheClustersSimulationCatchesUnsafeChangesOfVoters(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(filepath.Join("../../internal/cluster", m.file))
+			path, err := filepath.Abs(filepath.Join("../../internal/shared/cluster", m.file))
 			testkit.Must(t, err)
 			text, err := os.ReadFile(path)
 			testkit.Must(t, err)

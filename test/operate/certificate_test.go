@@ -3,9 +3,9 @@ package operate
 import (
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // The servers want a certificate of each member of holdfast_certificate, whichever way its client came in.

@@ -18,12 +18,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/config"
-	"holdfast/internal/control"
-	"holdfast/internal/control/client"
-	"holdfast/internal/local"
-	"holdfast/internal/login"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/client"
+	"holdfast/internal/shared/login"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // holder has what a proxy's configuration has, and no more.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 // startBalancer runs the manual's HAProxy example in front of two proxies, and returns its DSN and its log. edits are pairs of old and new text.

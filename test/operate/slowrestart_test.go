@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestASlowRestartOfItsAgentLeavesThePrimaryInPlace(t *testing.T) {

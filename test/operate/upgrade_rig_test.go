@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // installation is a cluster that runs from a binary which the test can replace.

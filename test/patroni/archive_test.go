@@ -13,10 +13,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 func (r *rig) fillSegment(app *pgx.Conn, primary *peers.PatroniMember) string {

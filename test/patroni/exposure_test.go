@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAProcedureThatSkipsTheStandbysShowsNobodyItsCommit(t *testing.T) {

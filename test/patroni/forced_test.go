@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 // The primary and its synchronous standby die with a commit that the third node

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAStandbyWithADeadTransactionsLockServesNoReads(t *testing.T) {

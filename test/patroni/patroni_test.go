@@ -15,12 +15,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/drill/history"
-	"holdfast/internal/drill/report"
-	"holdfast/internal/drill/traffic"
-	"holdfast/internal/local"
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/drill/history"
+	"holdfast/internal/tools/drill/report"
+	"holdfast/internal/tools/drill/traffic"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 var rounds = flag.Int("rounds", 1, "how often the drill plays each fault")

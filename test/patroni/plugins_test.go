@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"testing"
 
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestNoConsumerBeginsBeforeItsSlotIsJudged(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 func (r *rig) await(conn *pgx.Conn, sql, want string) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/peers"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/peers"
+	"holdfast/internal/tools/testkit"
 )
 
 const slots = "select coalesce(string_agg(slot_name, ',' order by slot_name), 'none') from pg_replication_slots where slot_type = 'logical'"

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // StartTapped starts a cluster whose proxies reach every server through one Tap.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // Network slows what each node's agent tells the proxies, and the log on its way to each standby.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // Overtaking is an open transaction, and what a direct connection commits on the new primary ahead of its replay.

@@ -1,6 +1,6 @@
 package pgtest
 
-import "holdfast/internal/wire"
+import "holdfast/internal/shared/wire"
 
 // Requests is what the proxies have asked of the servers.
 type Requests struct {

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdfast/internal/wire"
+	"holdfast/internal/shared/wire"
 )
 
 // Direction is the way that a message travels through a Tap.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

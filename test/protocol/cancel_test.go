@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

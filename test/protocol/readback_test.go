@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/probe"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

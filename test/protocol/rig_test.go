@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/session"
-	"holdfast/internal/testkit"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

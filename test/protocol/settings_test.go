@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // Reads that are queued share a backend, each with its own settings, and some of them fail.

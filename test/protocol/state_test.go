@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/session"
-	"holdfast/internal/testkit"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"fmt"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 	"math/rand/v2"
 	"slices"

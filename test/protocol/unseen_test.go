@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/session"
-	"holdfast/internal/testkit"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/probe"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

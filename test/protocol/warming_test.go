@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -19,7 +19,7 @@ type job struct {
 }
 
 // sharing are the packages whose tests have servers in common, and so run in one process.
-var sharing = []string{"./internal/effects"}
+var sharing = []string{"./internal/shared/effects"}
 
 // allocations is in the names of tests that count those. The race detector allocates, so they run without it.
 const allocations = "Allocat"

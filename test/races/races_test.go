@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 // The drill starts its own program as the proxies, the agents and the built-in servers.

@@ -1,12 +1,12 @@
 // Shape measures who owns the state of a package's largest types.
 //
 //	go run ./test/shape .                      the summary, for the usual packages
-//	go run ./test/shape . relay                the summary, for one package under internal/
-//	go run ./test/shape -fields work . relay   who reads and writes each field of a type
-//	go run ./test/shape -clusters . relay      files that use the same fields and functions
-//	go run ./test/shape -calls . relay         the functions that can reach themselves
-//	go run ./test/shape -cut a,b . relay       what ties the files a.go and b.go to the rest
-//	go run ./test/shape -owners FILE . relay   the fields that several owners write; see internal/relay/owners.txt
+//	go run ./test/shape . proxy/relay  the summary, for one package under internal/
+//	go run ./test/shape -fields work . proxy/relay  who reads and writes each field of a type
+//	go run ./test/shape -clusters . proxy/relay  files that use the same fields and functions
+//	go run ./test/shape -calls . proxy/relay  the functions that can reach themselves
+//	go run ./test/shape -cut a,b . proxy/relay  what ties the files a.go and b.go to the rest
+//	go run ./test/shape -owners FILE . proxy/relay  the fields that several owners write; see internal/proxy/relay/owners.txt
 //
 // Tests are left out. A type's state includes that of the package's structs
 // which it holds by value, so moving a field into a nested struct gains nothing.
@@ -23,7 +23,7 @@ import (
 	"strings"
 )
 
-var usual = []string{"relay", "agent", "agent/postgres", "control", "control/client", "control/server", "control/pgservices", "effects"}
+var usual = []string{"proxy/relay", "agent", "agent/postgres", "shared/control", "shared/control/client", "shared/control/server", "shared/control/pgservices", "shared/effects"}
 
 func main() {
 	fields := flag.String("fields", "", "list the readers and writers of each field of this `type`")

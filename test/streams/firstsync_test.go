@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -6,8 +6,8 @@ import (
 	"os"
 	"testing"
 
-	"holdfast/internal/config"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -20,10 +20,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/config"
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 

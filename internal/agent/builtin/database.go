@@ -3,10 +3,10 @@ package builtin
 import (
 	"context"
 
-	"holdfast/internal/control"
-	"holdfast/internal/control/server"
-	"holdfast/internal/effects"
-	"holdfast/internal/minidb"
+	"holdfast/internal/agent/minidb"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/server"
+	"holdfast/internal/shared/effects"
 )
 
 // Database returns the server as the services for proxies need it.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/minidb"
 	"holdfast/internal/agent/priority"
-	"holdfast/internal/cluster"
-	"holdfast/internal/minidb"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // reservedConnections are for operators and tests, beyond what the proxies may open.

@@ -9,8 +9,8 @@ import (
 
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 func newEngine(t *testing.T) (*builtin.Server, engine.Options) {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"testing"
 
-	"holdfast/internal/local"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/local"
+	"holdfast/internal/tools/testkit"
 )
 
 const singleUpdate = `\set aid random(1, 100000 * :scale)

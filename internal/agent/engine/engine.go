@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // Names that every engine creates at Init.

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/priority"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A cancel or a terminate ends a commit's wait for the standbys. Everybody then sees the commit, and a subscription's worker

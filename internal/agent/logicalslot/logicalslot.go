@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // Possible is true of a server that can have logical slots before its next start. From PostgreSQL 19 on, the first one raises effective_wal_level.

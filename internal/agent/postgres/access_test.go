@@ -7,9 +7,9 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAStandbyIsPromotedThoughTheAgentsPasswordHasChanged(t *testing.T) {

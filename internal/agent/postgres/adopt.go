@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // inspectData reports whether there is a database, and adopts one if told to.

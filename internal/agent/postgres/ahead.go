@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A former primary may have to start with no fork to hold its pages against. So they are held against the end

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 // newArchiving returns a started server whose archive_command has the folder in place of DIR.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // fetchPatience lets a server that has the backlog come back, as after a switchover.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // causesQuery tells who is at the log's disk, who sends or receives the log, and whether a checkpoint is syncing. The names of the waits changed case in 17.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A restarted standby takes no connections until it knows which transactions

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A failover slot's sender waits for every standby in synchronized_standby_slots. Any voters, as many as a commit needs, make a majority

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 func TestAnAbsentStandbysSlotIsNotAwaited(t *testing.T) {

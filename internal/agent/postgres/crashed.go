@@ -15,7 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A primary that has crashed may have files that its log does not account for. PostgreSQL makes a relation's files

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // A primary's gate holds ALTER SYSTEM until Status has seen it, so Status cannot run one.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"slices"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // divergedDir, in the log's directory, has the segments that the latest rebuild of a diverged server took out of its log.

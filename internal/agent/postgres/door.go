@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"os"
 
-	"holdfast/internal/control"
+	"holdfast/internal/shared/control"
 )
 
 // authority fails if the server would not trust it, or would trust another as much.

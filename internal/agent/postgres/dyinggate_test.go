@@ -10,7 +10,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // outlivingTheGate returns programs whose postmaster is not killed with its gate. That draws out the moment before it would die.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/logicalslot"
-	"holdfast/internal/cluster"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // A logical slot with the option failover follows the primary. That takes three things:

@@ -12,8 +12,8 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 const logicalSlots = "(select string_agg(slot_name, ',' order by slot_name) from pg_replication_slots where slot_type = 'logical' and not temporary)"

@@ -3,7 +3,7 @@ package postgres
 import (
 	"context"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // fetcherName is in no quorum, whatever runs at the source's address by then.

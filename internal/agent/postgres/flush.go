@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // flushPatience is how long log may lie unflushed before the agent asks for a flush.

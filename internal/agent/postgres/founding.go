@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A cluster that is founded again on a survivor skips timelines, and archives a placeholder for each, since a restore looks

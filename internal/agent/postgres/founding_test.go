@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestFoundingAgainOverwritesNoHistoryInTheArchive(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 // The standby writes the page out, with its hints, at a restartpoint that is later than the page's last record.

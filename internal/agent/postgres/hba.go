@@ -11,8 +11,8 @@ import (
 	"sync"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/control"
-	"holdfast/internal/login"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // Nothing shows that a tablespace's directory is shared before the log names it, and the very next record may replace

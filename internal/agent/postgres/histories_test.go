@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // offeredBy returns the timelines whose history files a new primary hands to its archiver, and the mark that it goes on from.

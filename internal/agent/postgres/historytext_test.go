@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 func TestAHistoryFileKeepsTheReasonOfARestore(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
+	"holdfast/internal/tools/testkit"
 )
 
 // silent sends the server's messages where the agent does not see them, and drops most.

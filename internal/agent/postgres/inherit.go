@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 const (

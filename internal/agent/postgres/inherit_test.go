@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 // heartbeats stands in for those of a primary's agent.

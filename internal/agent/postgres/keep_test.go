@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAKeptDatabaseOutlastsARebuildThatIsCutShort(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestALogThatHasChangedSinceTheStopIsNotUntouched(t *testing.T) {

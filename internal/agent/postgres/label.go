@@ -8,7 +8,7 @@ import (
 	"hash/crc32"
 	"path/filepath"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // Files that have been read from a running server are given the form of a standby's base backup. That takes

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // PostgreSQL archives its last segment at a clean shutdown. An agent stops its server as a crash would, so it sees to that itself.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAPrimaryThatIsToStopArchivesItsLastSegment(t *testing.T) {

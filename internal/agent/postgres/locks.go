@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A standby frees a dead transaction's locks only once all older ones have ended, and a prepared transaction

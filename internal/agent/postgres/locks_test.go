@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAStandbySaysSoWhileItHasADeadTransactionsLock(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestACommitWhoseWaitIsCutStaysHiddenUntilTheQuorumHasIt(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestANewPrimaryHasNoLogicalSlotFromAnotherNodesLog(t *testing.T) {

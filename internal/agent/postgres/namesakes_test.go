@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/tools/testkit"
 )
 
 // streamAs begins a user's replication connection. next returns nil when a stream has begun and all log is confirmed, or else the error that ends the connection.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // The log may be on a disk of its own too. If that comes back old, the tables may have pages of lost commits

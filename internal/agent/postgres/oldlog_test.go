@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 // awaitStamps returns once the agent has stamped the disks from the first to the last.

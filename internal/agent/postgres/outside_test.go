@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // The null device takes the server's writes and refuses a flush, which shows that one was asked for.

@@ -3,7 +3,7 @@ package postgres
 import (
 	"encoding/binary"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A table's page begins with the position of its last change, and then its checksum.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/wait"
 )
 
 // reloadMargin is time for every sender of log to act on a signal that it has been sent.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // stage is what an unfinished data directory is known to be.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 // through returns a way to the primary that counts what that sends, and is lost for good once cut says so.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // CREATE DATABASE with the strategy FILE_COPY, and ALTER DATABASE SET TABLESPACE, log only that a directory was copied.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 func (n *node) in(database, sql string) (value string) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAPrimarysGateRestampsUnderAPathWithAPercentSign(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // restoringFile is in the data directory while a backup is being recovered. The server removes

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // newRestore returns a base backup, and the archive of what work has done since.

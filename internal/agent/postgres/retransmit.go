@@ -1,6 +1,6 @@
 package postgres
 
-import "holdfast/internal/retransmit"
+import "holdfast/internal/shared/retransmit"
 
 // hastenRetransmits acts once on each postmaster, whose connections take their options from its listening sockets.
 func (s *Server) hastenRetransmits() {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A rewind fetches the pages that the server's own log has changed since the fork, and then replays from a checkpoint before it.

@@ -16,8 +16,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/wait"
 )
 
 // agentName is the application_name of the sessions that watch and promote a server.

@@ -19,8 +19,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
-	"holdfast/internal/probe"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/probe"
 )
 
 // fixed is what the promises rest on. It goes on the command line, which

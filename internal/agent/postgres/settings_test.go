@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // jamAgentDir keeps the agent from noting the primary's overrides in its own directory, as a full disk would.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/tools/testkit"
 )
 
 // The server is one that no agent has started, and its standby never comes. The blow falls as soon as the worker waits.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A backend remembers up to which xid dead catalog rows may go, since PostgreSQL never moves that horizon back. The anchor does.

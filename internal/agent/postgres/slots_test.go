@@ -15,10 +15,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/tools/testkit"
 )
 
 // A stopped sender stands for one that has not heard of its connection's reset.

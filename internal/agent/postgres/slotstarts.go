@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/control/pgservices"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control/pgservices"
 )
 
 // Decoding begins at a slot's restart_lsn, and passes over every change until it has a snapshot. The primary has saved one there, in

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A server keeps the files of old log under the names of segments to come. At a change of timeline

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"testing"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 const (

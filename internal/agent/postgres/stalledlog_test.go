@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAServerLogThatTakesNoWriteCountsAsAStalledDisk(t *testing.T) {

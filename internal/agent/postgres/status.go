@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // choreInterval spaces the checks that cost more than a query.

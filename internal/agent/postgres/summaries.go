@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // dropOtherSummaries follows a rewind. A summary with a lost truncation hides earlier changes from an incremental backup.

@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"strings"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A stopped server's log tells what has diverged without being replayed, since no page reaches the disk before its record.

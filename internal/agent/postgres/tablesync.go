@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A table's worker drops its slot on the publisher before it commits that it has caught up. If a failover loses that

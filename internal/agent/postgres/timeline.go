@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // PostgreSQL numbers a new timeline after the last in an unbroken run of

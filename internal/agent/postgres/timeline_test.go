@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"testing"
 
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 // A server that is killed can leave segments that it has made and not yet written to.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"os"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // The header of a log page, and the longer one at the start of a segment.

@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A worker that is ended while it waits for the standbys has committed here, and its successor would confirm that at once.

@@ -3,8 +3,8 @@ package postgres_test
 import (
 	"testing"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAStandbysSlotGoesWithThePrimarysOfTheSameName(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func (n *node) awaitLogged(text string) {

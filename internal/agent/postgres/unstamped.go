@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 // A stamp vouches only for the checkpoints before it, and a server goes on making them while its agent is down.

@@ -10,7 +10,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 const noted = "shobj_description('holdfast_agent'::regrole, 'pg_authid')"

@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/control/pgservices"
-	"holdfast/internal/login"
+	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/login"
 )
 
 // visitorsQuery leaves out the agents, the Unix socket, and the WAL senders that have no database and so run no SQL.

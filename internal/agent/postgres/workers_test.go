@@ -11,7 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
-	"holdfast/internal/testkit"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestEverySubscriptionHasATurnstileAndRoomForIt(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/testkit"
 )
 
 // trio is an embedded etcd of three members, without their agents.

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // Of two members, each has every entry that was committed, and neither commits another without its peer.

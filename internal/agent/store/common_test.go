@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 func TestOnlyAWorkingMajorityOutvotesAMember(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"holdfast/internal/httplimit"
+	"holdfast/internal/shared/httplimit"
 )
 
 // etcd takes any number of connections that have shown no certificate, with the agent's descriptors.

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/testkit"
 )
 
 // startEtcd runs one member until the test ends.

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"holdfast/internal/cluster"
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // A member is known only by its name, and may move. So a node of a copy of the cluster, given the same outside etcd, would

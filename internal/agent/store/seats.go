@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"holdfast/internal/wait"
+	"holdfast/internal/shared/wait"
 )
 
 // A seat is a vote in the embedded etcd. It counts towards the size of a majority whether or not anything runs in it,

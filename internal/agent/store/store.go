@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"holdfast/internal/cluster"
+	"holdfast/internal/shared/cluster"
 )
 
 const retryPause = 200 * time.Millisecond

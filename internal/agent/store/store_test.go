@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/store"
-	"holdfast/internal/cluster"
-	"holdfast/internal/control"
-	"holdfast/internal/testkit"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/tools/testkit"
 )
 
 func TestAnEtcdFromBeforeTheClusterGrewIsNotUsed(t *testing.T) {

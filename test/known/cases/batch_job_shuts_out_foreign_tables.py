@@ -4,7 +4,7 @@ Steps: a procedure deletes from a table named by its argument, commits, and work
 reads a foreign table.
 Expected: both succeed, as directly.
 Today: 57P03 after 9.5 s.
-Cause: free text counts as turning synchronous_commit off (internal/control/server/turns.go).
+Cause: free text counts as turning synchronous_commit off (internal/shared/control/server/turns.go).
 """
 
 import time

@@ -4,7 +4,7 @@ Steps: a function or a trigger runs PREPARE from a cursor, in the block that mad
 Another is given the text of an EXECUTE as a parameter, on a backend that the session has not used.
 Expected: each EXECUTE finds its statement.
 Today: it gets 26000.
-Cause: statements are read back only behind a statement that is known to run such code (readyForText in internal/relay/freetext.go),
+Cause: statements are read back only behind a statement that is known to run such code (readyForText in internal/proxy/relay/freetext.go),
 and mirrorNamedIn does not look for EXECUTE.
 """
 

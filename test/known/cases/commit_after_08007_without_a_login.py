@@ -4,7 +4,7 @@ Steps: a role has used up its CONNECTION LIMIT, and its write waits for a row's 
 With CONTROL=1 the role has no limit.
 Expected: nothing is stored.
 Today: the write commits after its 08007.
-Cause: the proxy can neither ask the agent to end the backend, nor log in to do it (internal/relay/unfenced.go).
+Cause: the proxy can neither ask the agent to end the backend, nor log in to do it (internal/proxy/relay/unfenced.go).
 """
 
 import os

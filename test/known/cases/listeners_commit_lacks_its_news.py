@@ -4,7 +4,7 @@ Steps: the backend that listens for a proxy is stopped. Another client inserts a
 With CONTROL=1 that client notifies, and there is no trigger.
 Expected: the listener has the notification when its write is acknowledged.
 Today: the write is acknowledged without it. The next request gets FATAL 08006.
-Cause: the notification is gone, and any error would put the commit in doubt (successWouldMislead, in internal/relay/news.go).
+Cause: the notification is gone, and any error would put the commit in doubt (successWouldMislead, in internal/proxy/relay/news.go).
 """
 
 import os

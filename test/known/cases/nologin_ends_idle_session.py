@@ -3,7 +3,7 @@
 Steps: a role's session runs a statement. The role is given NOLOGIN. More roles than there are backends each open a block, until the first has none. Then the session writes.
 Expected: the write succeeds, as it does on a direct connection.
 Today: the session gets FATAL 08006 "the server no longer admits it", with no fault anywhere.
-Cause: the proxy closes the role's last backend for those who wait, and the server refuses the login for a new one (refused, in internal/relay/lookup.go).
+Cause: the proxy closes the role's last backend for those who wait, and the server refuses the login for a new one (refused, in internal/proxy/relay/lookup.go).
 With CONTROL=1 the role keeps LOGIN.
 """
 

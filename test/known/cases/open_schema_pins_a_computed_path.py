@@ -4,7 +4,7 @@ Steps: a role makes an operator = for (point, json) whose function is not unders
 Another role calls a function that sets search_path, and the primary is killed. With CONTROL=1 there is no grant.
 Expected: the session outlives the failover.
 Today: it was pinned, and gets 08006.
-Cause: the value that code gives search_path is not known, so only rights bound what the statement may find (internal/effects/sight.go).
+Cause: the value that code gives search_path is not known, so only rights bound what the statement may find (internal/shared/effects/sight.go).
 """
 
 import os

@@ -4,7 +4,7 @@ Steps: a session holds an advisory lock, and one on another proxy waits for it. 
 With CONTROL=1 only the waiter's proxy is paused.
 Expected: PAUSE succeeds within 15 s.
 Today: the unlock is held, so the waiter's PAUSE fails after a minute.
-Cause: holdsUpPause (internal/relay/operate.go) knows only the waiters of its own proxy.
+Cause: holdsUpPause (internal/proxy/relay/operate.go) knows only the waiters of its own proxy.
 """
 
 import os

@@ -4,7 +4,7 @@ Steps: a session prepares a query that calls a function, and waits for a table's
 With CONTROL=1 the function stays as it is.
 Expected: the PREPARE succeeds, or gets 40001.
 Today: it gets 08007.
-Cause: mayHaveWrittenUnmarked (internal/relay/recover.go) takes it for a read that may have run the new definition.
+Cause: mayHaveWrittenUnmarked (internal/proxy/relay/recover.go) takes it for a read that may have run the new definition.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: a stranger takes the advisory locks that guard the backends' commits, and prepares its transaction. Another client commits. With CONTROL=1 the locks have another first key.
 Expected: the commit succeeds.
 Today: FATAL 57P01, and nothing has committed.
-Cause: anybody can take a guard (internal/probe/probe.go), and the agent cannot end a prepared transaction, so it ends the waiter.
+Cause: anybody can take a guard (internal/shared/probe/probe.go), and the agent cannot end a prepared transaction, so it ends the waiter.
 """
 
 import os

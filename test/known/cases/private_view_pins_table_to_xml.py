@@ -4,7 +4,7 @@ Steps: a view in a schema that clerk may not use calls setseed. clerk calls tabl
 The primary dies while that session is idle. With CONTROL=1 there is no such view.
 Expected: the session carries on.
 Today: it has been pinned, and ends with 08006.
-Cause: any table_to_xml counts as a read of every relation (readsTables in internal/effects/call.go).
+Cause: any table_to_xml counts as a read of every relation (readsTables in internal/shared/effects/call.go).
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: give db1's agent.dir a disk of its own, make it the primary, and freeze that disk. Run a write that divides by zero. With CONTROL=1 the disk works.
 Expected: it is answered within 15 s.
 Today: it hangs until the failover, 30 s later.
-Cause: server.log lies in agent.dir, and that disk is given as long as one with tables (internal/cluster/stall.go).
+Cause: server.log lies in agent.dir, and that disk is given as long as one with tables (internal/shared/cluster/stall.go).
 """
 
 import os

@@ -5,7 +5,7 @@ With CONTROL=query the read is by query_to_xml. With CONTROL=dyn a function upda
 and with CONTROL=free the database also has an unused function that splices free text, for which docs/effects.md allows 08007.
 Expected: the statement succeeds, or gets 40001.
 Today: it gets 08007.
-Cause: table_to_xml always counts as acting outside its transaction (internal/effects/builtins.go).
+Cause: table_to_xml always counts as acting outside its transaction (internal/shared/effects/builtins.go).
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: a session declares a small one. A later block writes, has a function fetch a row from it, and rolls back.
 Expected: FETCH gives the second row, as directly.
 Today: it gets 34000.
-Cause: returnCursors (internal/relay/cursorcopy.go) declares it within the block, and the proxy cannot tell how far the code has moved it.
+Cause: returnCursors (internal/proxy/relay/cursorcopy.go) declares it within the block, and the proxy cannot tell how far the code has moved it.
 """
 
 from lib import ask, case

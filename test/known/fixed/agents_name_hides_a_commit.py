@@ -4,7 +4,7 @@ Steps: a long transaction is open. An ordinary role, with the application_name `
 Another session sees the row on a replica, and then reads on the primary. With CONTROL=1 the role has another name.
 Expected: the second read waits, and has the row.
 Before: it answered at once, without the row.
-Cause: unshownQuery (internal/control/pgservices/visible.go) left backends out by application_name, without looking at the role.
+Cause: unshownQuery (internal/shared/control/pgservices/visible.go) left backends out by application_name, without looking at the role.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: bind the statement and flush. Execute it once the agent bars direct statements.
 Expected: it succeeds.
 Before the fix: it got 42501, and changed nothing.
-Cause: the proxy asked for its permit at Bind (internal/relay/altersystem.go), and that lasts 5 s.
+Cause: the proxy asked for its permit at Bind (internal/proxy/relay/altersystem.go), and that lasts 5 s.
 """
 
 import select

@@ -4,7 +4,7 @@ Steps: the backend that listens for a proxy is stopped, and a holder is in a blo
 Then twice more, but a client's DO block runs ANALYZE, notifies and commits. It begins after the listener's last sign of life, and then before it.
 Expected: the first time both go on. Afterwards the listener has the notification, or gets 08006.
 Before the fix: both got 08006 the first time.
-Cause: any commit without a marker was taken for a direct connection's (Claim.Judge, in internal/control/claim.go).
+Cause: any commit without a marker was taken for a direct connection's (Claim.Judge, in internal/shared/control/claim.go).
 Versions: 15 and 18
 """
 

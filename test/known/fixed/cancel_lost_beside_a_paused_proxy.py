@@ -4,7 +4,7 @@ Steps: a proxy pauses for 3 s. Meanwhile its client sends an INSERT of 30 s, and
 With CONTROL=1 the cancel goes to the paused proxy.
 Expected: 57014. A statement that is sent 0.3 s after a cancel is spared, though its client has not waited for that to end.
 Without the fix: the INSERT runs and commits.
-Cause: CancelBegunBy (internal/relay/cancel.go) spares a request that began after the cancel came, and work.began is when the proxy read the
+Cause: CancelBegunBy (internal/proxy/relay/cancel.go) spares a request that began after the cancel came, and work.began is when the proxy read the
 request, not when that reached its socket. It also drops a cancel for a session whose input is yet to be read. Starvation does the same as a pause.
 """
 

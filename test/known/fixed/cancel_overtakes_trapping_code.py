@@ -4,7 +4,7 @@ Steps: for over 1 s the packets from a proxy to one backend are lost. In that ti
 With CONTROL=1 no packet is lost.
 Expected: 57014.
 Before the fix: the DO ran to its end.
-Cause: the signal overtook the statement, and the server dropped it. Code that may trap one gets no second (internal/relay/cancel.go).
+Cause: the signal overtook the statement, and the server dropped it. Code that may trap one gets no second (internal/proxy/relay/cancel.go).
 """
 
 import os

@@ -5,7 +5,7 @@ A batch has a statement that fails and then COMMIT, which the server skips. ROLL
 With CONTROL=1 the batch has no COMMIT.
 Expected: the next transaction is repeatable read.
 Before: it was read committed, with no error.
-Cause: the skipped COMMIT left the deferred triggers noted as fired, so the options were not read back (internal/relay/commit.go).
+Cause: the skipped COMMIT left the deferred triggers noted as fired, so the options were not read back (internal/proxy/relay/commit.go).
 """
 
 import os

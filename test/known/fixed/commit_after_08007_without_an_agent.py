@@ -4,7 +4,7 @@ Steps: a CALL that commits, and an INSERT outside a block, wait for a row's lock
 They get 08007, and then the lock is freed. That is done again, with the proxy's worker killed meanwhile.
 Expected: their backends end without the agent, and nothing is stored.
 Before the fix: each committed after its 08007.
-Cause: only an agent could end a backend (Session.fence in internal/relay/unfenced.go).
+Cause: only an agent could end a backend (Session.fence in internal/proxy/relay/unfenced.go).
 """
 
 import signal

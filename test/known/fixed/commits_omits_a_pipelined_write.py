@@ -4,7 +4,7 @@ Steps: a table's trigger runs a check whose SQL is stored in another table. Each
 an INSERT into that table, or a CALL that commits and fails, in a request that begins with something else. Run `holdfast commits proxy1`.
 Expected: each connection has a line with its second transaction, or one that says that it may have committed more.
 Before the fix: the line had the first. The second's xid was only among those that name no client.
-Cause: such a statement gets no marker, and only one that came first in its request named its client (internal/relay/authors.go).
+Cause: such a statement gets no marker, and only one that came first in its request named its client (internal/proxy/relay/authors.go).
 """
 
 import json

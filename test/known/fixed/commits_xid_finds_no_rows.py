@@ -4,7 +4,7 @@ Steps: a database that has used over 2^32 transaction ids is adopted; pg_resetwa
 and the operator looks for it by the XID of its line. With CONTROL=1 the database is new.
 Expected: `WHERE xmin = 'XID'` finds the row.
 Before: the XID has 64 bits, so PostgreSQL 18 answers 22003. PostgreSQL 15 cuts it to 32, and finds the row.
-Cause: takeMarker (internal/control/pgservices/lastcommits.go) lists the marker's full id.
+Cause: takeMarker (internal/shared/control/pgservices/lastcommits.go) lists the marker's full id.
 """
 
 import json

@@ -4,7 +4,7 @@ Steps: a session has prepared `put`, which inserts into old_log. One Query drops
 is killed once that has committed, before it has read the reply. To hit that moment it is paused first. With CONTROL=1 it is woken and not killed.
 Expected: the next EXECUTE put writes to new_log, or fails.
 Before: the Query gets an 08007 that says it did commit. The session goes on, and EXECUTE put silently writes to old_log.
-Cause: noteOutcome (internal/relay/save.go) keeps changes to statements only with a whole reply, and lostIfCommitted does not count them as lost
+Cause: noteOutcome (internal/proxy/relay/save.go) keeps changes to statements only with a whole reply, and lostIfCommitted does not count them as lost
 state. failFrozen (abort.go) then goes back to the statements of before the request, although its commit is proven.
 """
 

@@ -4,7 +4,7 @@ Steps: on PostgreSQL 15, a namesake of f() in the schema of a table's owner call
 over a caller of f(), which runs as that owner. The primary dies. With CONTROL=1 the command is CREATE INDEX.
 Expected: random() follows the seed, or the session gets an error.
 Before: it goes on without its seed.
-Cause: of the commands that build an index, only CREATE INDEX counted the owner's schema (runsAsOwner in internal/effects/statement.go).
+Cause: of the commands that build an index, only CREATE INDEX counted the owner's schema (runsAsOwner in internal/shared/effects/statement.go).
 """
 
 import os

@@ -5,7 +5,7 @@ off in each way that they can before they commit. The first block exports the ta
 Then stall replication again, let such a commit finish, export the table, and fail over.
 Expected: a row that was exported is still there. Procedures that leave the setting alone do not wait for an exporter.
 Before the fix: the program got the rows, and they were lost.
-Cause: a proxy can hold only replies. Now such statements take turns (internal/control/server/turns.go).
+Cause: a proxy can hold only replies. Now such statements take turns (internal/shared/control/server/turns.go).
 Versions: 15 and 18
 """
 

@@ -3,7 +3,7 @@
 Steps: insert a row with a serial key. Another session does so too. Pass currval or lastval to such a procedure.
 Expected: the procedure gets the session's own key.
 Before: 55000, "not yet defined in this session". With CONTROL=1 the other session does not insert, and it passes.
-Cause: lendSequences (internal/relay/sequences.go) lends nothing if a statement outside a block may commit by itself.
+Cause: lendSequences (internal/proxy/relay/sequences.go) lends nothing if a statement outside a block may commit by itself.
 """
 
 from lib import *

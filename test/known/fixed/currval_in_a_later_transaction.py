@@ -3,7 +3,7 @@
 Steps: draw a value in autocommit, let another client draw and take the backend, and ask for currval, or insert a row whose default does.
 Expected: the session's value, as directly.
 Before the fix: a default got 55000.
-Cause: only calls in the client's text were given the value. Such a default is now written out (withCurrvals, in internal/relay/values.go).
+Cause: only calls in the client's text were given the value. Such a default is now written out (withCurrvals, in internal/proxy/relay/values.go).
 Versions: 15 and 18
 """
 

@@ -3,7 +3,7 @@
 Steps: a session draws a value. Another holds that backend while the first runs DISCARD ALL. The first then asks for currval, several times.
 Expected: 55000, as directly.
 Before: the value from before, which for a pool that resets with DISCARD ALL is the last borrower's.
-Cause: discardAll (internal/relay/commands.go) left seqHome, so ownsSequences still held on the first backend.
+Cause: discardAll (internal/proxy/relay/commands.go) left seqHome, so ownsSequences still held on the first backend.
 """
 
 from lib import ask, begin_write, case, failed

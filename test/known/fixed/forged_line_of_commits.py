@@ -2,7 +2,7 @@
 
 Steps: a client inserts a row. Another role logs a message in a marker's form, with that client's PID. With CONTROL=1 the message has another prefix.
 Expected: the client's only line has its own transaction.
-Cause: the author at the end of a token (internal/control/commits.go) was not signed.
+Cause: the author at the end of a token (internal/shared/control/commits.go) was not signed.
 """
 
 import base64

@@ -4,7 +4,7 @@ Steps: a session logs in with -c app.tenant=2. In a block it calls a search func
 and then a helper that sets app.tenant locally from its argument.
 Expected: success, as directly, or the 40001 that the manual gives a transaction which cannot move.
 Without the fix: 08007, "It may have committed: the connection to the server was lost". Nothing was lost or written.
-Cause: keepsStartup (internal/relay/resets.go) leaves the backend to fail the block, which after free text counts as an interruption.
+Cause: keepsStartup (internal/proxy/relay/resets.go) leaves the backend to fail the block, which after free text counts as an interruption.
 """
 
 from lib import ask, case, failed

@@ -4,7 +4,7 @@ Steps: the schema lodger is on no search path. Its namesake of f() and its cast 
 through a table's owner, a parameter's type, a column that the catalog lacks or a role that was revoked. The primary dies.
 Expected: random() follows the seed, or the session gets an error.
 Before the fix: each session went on without its seed.
-Cause: such objects were left out of the analysis, as if the session could not find them (internal/effects/sight.go).
+Cause: such objects were left out of the analysis, as if the session could not find them (internal/shared/effects/sight.go).
 """
 
 import struct

@@ -6,7 +6,7 @@ Expected: if COMMIT is acknowledged, the last TimeZone that the client was told 
 that value, or ends with FATAL 08006 (docs/keeper.md). After SET LOCAL the client is told the old value again.
 Before: between COMMIT's tag and its ReadyForQuery comes a ParameterStatus with the value from before the transaction,
 as after a rollback. FATAL 08006 follows at the next request.
-Cause: internal/relay/resume.go, TakeOver, sets w.params to in.standing, the values from before the transaction. carryOn and
+Cause: internal/proxy/relay/resume.go, TakeOver, sets w.params to in.standing, the values from before the transaction. carryOn and
 replyInherited leave that in place when the verdict is "committed", so ready (output.go) announces it. After a failover,
 inferParameters (parameters.go) prevents this.
 """

@@ -3,7 +3,7 @@
 Steps: an ordinary role declares a held cursor over 1,900 rows of 400 bytes, fetches them 400 times in one Query, and stalls. With CONTROL=1 there are 2,100 rows, so the backend keeps the cursor.
 Expected: the worker's peak stays under 256 MiB, in a block too.
 Without the fix: about 1 GiB. With 600 fetches the keeper has ended the worker as hung, on busy cores.
-Cause: answerFetch (internal/relay/cursors.go) adds rows to the session's output with no back-pressure.
+Cause: answerFetch (internal/proxy/relay/cursors.go) adds rows to the session's output with no back-pressure.
 """
 
 import os

@@ -4,7 +4,7 @@ Steps: a session declares a small one. A later block writes, reads pg_cursors an
 first statement fails, so that the read of pg_cursors never runs. No fault is needed.
 Expected: FETCH goes on, as directly.
 Before: it gets 34000.
-Cause: returnCursors (internal/relay/cursorcopy.go) drops the proxy's copy as it sends the DECLARE, which a rollback undoes or an error skips.
+Cause: returnCursors (internal/proxy/relay/cursorcopy.go) drops the proxy's copy as it sends the DECLARE, which a rollback undoes or an error skips.
 """
 
 from lib import SYNC, Wire, bind, case, execute, parse, query

@@ -3,7 +3,7 @@
 Steps: a client logs in by certificate. The operator puts a new authority in client_ca_file, and reloads. The primary fails over. With CONTROL=1 the old authority stays in the file too.
 Expected: the session goes on, as it does after a change of password or its certificate's expiry.
 Before: FATAL 08006, when it next needs a new backend.
-Cause: Door.checkSigned (internal/login/signed.go) verifies the chain again for each backend, as of the login's time but against today's file.
+Cause: Door.checkSigned (internal/shared/login/signed.go) verifies the chain again for each backend, as of the login's time but against today's file.
 """
 
 import os

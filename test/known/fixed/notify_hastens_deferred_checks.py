@@ -5,7 +5,7 @@ Another inserts a child and then its parent, under a deferred key. Each is set o
 With CONTROL=1 there is no NOTIFY.
 Expected: the total is 30, and both blocks commit.
 Before: a total of 0 was committed with no error, and the second block got 23503.
-Cause: endNotifications sent SET CONSTRAINTS ALL IMMEDIATE even where leavesDeferred holds (internal/relay).
+Cause: endNotifications sent SET CONSTRAINTS ALL IMMEDIATE even where leavesDeferred holds (internal/proxy/relay).
 """
 
 import os

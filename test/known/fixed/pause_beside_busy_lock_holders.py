@@ -3,7 +3,7 @@
 Steps: four sessions each hold an advisory lock of their own, and take turns of 0.6 s at another. An operator sends PAUSE.
 Expected: it succeeds.
 Without the fix: it fails after a minute.
-Cause: one of them has always waited a second, so holdsUpPause (internal/relay/operate.go) lets the others start anew.
+Cause: one of them has always waited a second, so holdsUpPause (internal/proxy/relay/operate.go) lets the others start anew.
 """
 
 from lib import ask, background, case, failed, value, wait_for

@@ -4,7 +4,7 @@ Steps: a function passes its argument to set_limit. Another function, or the sta
 The session then compares two words whose similarity is 0.5, on several backends.
 Expected: they never match, as directly.
 Before: they match on the other backends.
-Cause: the server shows 0.5, and Numerals.Exact (internal/session/reals.go) took the statement's 0.5 for the argument.
+Cause: the server shows 0.5, and Numerals.Exact (internal/proxy/session/reals.go) took the statement's 0.5 for the argument.
 """
 
 from lib import ask, case, refused

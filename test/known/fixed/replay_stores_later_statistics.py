@@ -4,7 +4,7 @@ Steps: a block stores pgstattuple's count of a table's rows. Another client adds
 With CONTROL=1 there is no failover.
 Expected: the first count is stored, or the COMMIT fails and nothing is.
 Before: the COMMIT succeeds with the later count.
-Cause: internal/effects takes a monitoring extension's functions for harmless, and does not ask what they read.
+Cause: internal/shared/effects takes a monitoring extension's functions for harmless, and does not ask what they read.
 """
 
 import os

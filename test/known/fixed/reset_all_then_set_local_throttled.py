@@ -3,7 +3,7 @@
 Steps: 60 times, a session runs BEGIN; RESET ALL; SET LOCAL app.tenant = '7'; a SELECT; COMMIT. It counts the server processes that served it.
 Expected: a few, as at e453cbd: that RESET ALL cannot have passed over anything. With CONTROL=1 there is no RESET ALL.
 Before: 60. A proxy replaces 20 backends a second, so such work is held to that rate, and gets 53300 beyond it.
-Cause: finish (internal/relay/commit.go) taints the backend for any local value in the transaction, though it came after the RESET ALL or was no default.
+Cause: finish (internal/proxy/relay/commit.go) taints the backend for any local value in the transaction, though it came after the RESET ALL or was no default.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: a block runs SET ROLE tenant. While it is open, that role is renamed, and a new one of the same name is granted to the user. It commits and goes on.
 Expected: the renamed role, or an error.
 Before: on another backend it silently is the new role.
-Cause: endRenamedRoles (internal/relay/renamedroles.go) sees only the roles that have been read back.
+Cause: endRenamedRoles (internal/proxy/relay/renamedroles.go) sees only the roles that have been read back.
 """
 
 import time

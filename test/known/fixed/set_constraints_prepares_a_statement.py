@@ -3,7 +3,7 @@
 Steps: SET CONSTRAINTS fires a deferred trigger that runs PREPARE, and in a later block one that runs DEALLOCATE ALL.
 Expected: EXECUTE finds the statement after the first, and not after the second.
 Before the fix: the first got 26000.
-Cause: statements were not read back behind SET CONSTRAINTS (readyForText in internal/relay/freetext.go).
+Cause: statements were not read back behind SET CONSTRAINTS (readyForText in internal/proxy/relay/freetext.go).
 """
 
 from lib import ask, case, failed

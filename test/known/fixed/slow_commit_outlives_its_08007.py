@@ -4,7 +4,7 @@ Steps: three blocks insert a row, and leave work to their COMMIT: a cursor WITH 
 for a row's lock, or spins until the row changes. The only node's agent is stopped, and its server runs on. Each COMMIT gets 08007.
 Expected: their backends end without the agent, and nothing is stored.
 Before the fix: each committed after its 08007.
-Cause: such a backend has its commit's guard meanwhile, and a proxy terminated none that had (internal/probe/terminate.go).
+Cause: such a backend has its commit's guard meanwhile, and a proxy terminated none that had (internal/shared/probe/terminate.go).
 """
 
 from lib import ask, background, case, failed, value, wait_for, within

@@ -4,7 +4,7 @@ Steps: the block begins with CHECKPOINT, or a binary FETCH of a held cursor, whi
 The block locks the table and counts.
 Expected: 1, 1 and 0 rows.
 Before: 0, 0 and 1. The first two miss a commit that was acknowledged before their LOCK.
-Cause: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
+Cause: the proxy sends a query of its own with CHECKPOINT, and for the FETCH (writtenOut, internal/proxy/relay/cursors.go). cursorCommand answers CLOSE without takeSnapshot.
 """
 
 from lib import SYNC, Wire, case, execute, message, parse, query

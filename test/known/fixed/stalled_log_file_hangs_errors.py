@@ -3,7 +3,7 @@
 Steps: give db1's agent.dir a disk of its own, make it the primary, and freeze that disk. Run a write that divides by zero.
 Expected: within 20 s it gets an answer, or `holdfast check` fails. With CONTROL=1 the disk works.
 Before: it hung until the failover, which comes after 30 s, and check said ok meanwhile. Work that logs nothing goes on.
-Cause: server.log lies in agent.dir (internal/agent/engine/process.go), so a process that logs waits, and that disk is judged as one with tables is (internal/cluster/stall.go).
+Cause: server.log lies in agent.dir (internal/agent/engine/process.go), so a process that logs waits, and that disk is judged as one with tables is (internal/shared/cluster/stall.go).
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: a superuser logs in with `-c role=clerk`, and runs SET SESSION AUTHORIZATION for a member of clerk, and for a role that is none.
 Expected: current_user is that role each time.
 Before: the second gets 42501, `permission denied to set role "clerk"`, after its tag SET. The first silently runs as clerk.
-Cause: SET SESSION AUTHORIZATION sets the role to none. restoreStartup (internal/relay) takes that for a RESET, and sets the startup packet's role again.
+Cause: SET SESSION AUTHORIZATION sets the role to none. restoreStartup (internal/proxy/relay) takes that for a RESET, and sets the startup packet's role again.
 """
 
 from lib import ask, case, failed

@@ -3,7 +3,7 @@
 Steps: a view's function calls setseed. A session reads the view by table_to_xml, and the primary dies. With CONTROL=1 it selects from the view.
 Expected: random() follows the seed, or the session gets an error.
 Before the fix: it went on without its seed.
-Cause: the function had fixed effects, and led to no table's code (internal/effects/call.go).
+Cause: the function had fixed effects, and led to no table's code (internal/shared/effects/call.go).
 """
 
 import os

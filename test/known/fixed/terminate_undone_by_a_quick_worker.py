@@ -4,7 +4,7 @@ Steps: a DELETE waits for a row. Its proxy's worker is stopped, the DELETE's bac
 That is tried up to three times. With CONTROL=1 the worker goes on instead.
 Expected: the session gets an error, and the row is still there.
 Before the fix: the new worker ran the DELETE again, and it committed.
-Cause: the FATAL went with the old worker. The agent now tells the new one of recent terminates (internal/control/pgservices/terminates.go).
+Cause: the FATAL went with the old worker. The agent now tells the new one of recent terminates (internal/shared/control/pgservices/terminates.go).
 """
 
 import os

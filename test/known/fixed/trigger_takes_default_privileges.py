@@ -5,7 +5,7 @@ ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO clerk. Let the agent inst
 Dump the database, and restore it into a new one. With CONTROL=1 the default privileges come after the trigger.
 Expected: the restore succeeds, and the dump does not name holdfast_ddl.
 Before: the dump revokes a right on pg_catalog.holdfast_ddl() from a role that is only a number, and the restore fails. pg_upgrade restores the same way.
-Cause: createTrigger (internal/control/pgservices/trigger.go) makes the function under the superuser's default privileges, and
+Cause: createTrigger (internal/shared/control/pgservices/trigger.go) makes the function under the superuser's default privileges, and
 ALTER EXTENSION ADD records those in pg_init_privs, which DROP OWNED leaves before PostgreSQL 17.
 """
 

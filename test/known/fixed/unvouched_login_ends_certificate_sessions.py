@@ -4,7 +4,7 @@ Steps: a client logs in by certificate. The agents' client_ca_file loses its aut
 The primary fails over. With CONTROL=1 there is no second client.
 Expected: the first session goes on, whatever the second is told. The console, which needs no agent's word, still admits the certificate.
 Before: the second client is admitted, and both get FATAL 08006 when they next need a new backend.
-Cause: attempt.enterCertificate (internal/login/signed.go) passed over the agent's refusal, and Relay.join gives a class the credentials of its latest login.
+Cause: attempt.enterCertificate (internal/shared/login/signed.go) passed over the agent's refusal, and Relay.join gives a class the credentials of its latest login.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: each node has its data directory on a volume of its own, and its log elsewhere. Freeze the successor's volume, and switch over at once.
 Expected: one of the two sound nodes serves within 25 s.
 Before: the successor won before its trial write was overdue, and its promotion hung for as long as the disk did. The former primary
-had restarted, so the two others alone were no proof that they had every commit (covers in internal/cluster/quorum.go).
+had restarted, so the two others alone were no proof that they had every commit (covers in internal/shared/cluster/quorum.go).
 With CONTROL=1 the volume does not stall. It needs root and a loop device, and works in a mount namespace of its own.
 """
 

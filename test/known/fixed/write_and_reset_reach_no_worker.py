@@ -3,7 +3,7 @@
 Steps: a proxy's worker is stopped. A client sends an INSERT and resets the connection, and the worker is killed. With CONTROL=1 the client closes it in the usual way.
 Expected: the row is stored.
 Before the fix: it was not. It was never acknowledged.
-Cause: a new worker did not work out how far a reset socket had been read (Inherit in internal/netloop/keep.go).
+Cause: a new worker did not work out how far a reset socket had been read (Inherit in internal/proxy/netloop/keep.go).
 """
 
 import os

@@ -4,7 +4,7 @@ Steps: a write waits for a key. Its client resets the connection, the worker is 
 BEGIN, INSERT and COMMIT and with the extended protocol, and with a worker that runs at the reset and one that is stopped. With CONTROL=1 it is not killed.
 Expected: the row is stored. No write runs again that was unwatched for 3 s (docs/keeper.md), so a try that was measured to take that long is made anew.
 Before: it was not stored.
-Cause: a connection that was reset was closed, and its checkpoint went with it (Conn.ended in internal/netloop/conn.go).
+Cause: a connection that was reset was closed, and its checkpoint went with it (Conn.ended in internal/proxy/netloop/conn.go).
 """
 
 import itertools

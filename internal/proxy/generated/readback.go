@@ -1,0 +1,187 @@
+package generated
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"holdfast/internal/shared/effects"
+)
+
+// A client may learn a default's value by a later query. No reply would show a wrong guess, which would give the
+// new row another's value. So the query's row must be proven to be the new one, and as it was inserted.
+
+// selection is a query of one table that its client has been answered for.
+type selection struct {
+	entry
+	shown map[int]int   // as by shownColumns
+	equal map[int]value // what its WHERE clause requires of columns, by their places
+	whole bool          // that is all it requires, and one row has met it
+}
+
+// selectedLater returns a column's values in the rows that have a source, if later queries have shown them.
+// UUIDs have no order, so the source of one that was not shown is just taken out.
+func (in *insertion) selectedLater(i int, sources []*source) (values []value) {
+	c, n := in.columns[i], in.stmt
+	if n != in.top || in.query != nil || n.OnConflictClause != nil || n.WithClause != nil || !in.shown.completed || in.shown.noRows || c.Name == "" {
+		return nil
+	}
+	selections, found := in.selections(append([]string{c.Name}, in.table.Key...)), slices.Clone(sources)
+	for row, s := range sources {
+		if s == nil {
+			continue
+		}
+		if v := in.selected(row, c.place, selections); v != nil {
+			values = append(values, *v)
+		} else if found[row] = nil; s.sequences != nil {
+			return nil
+		}
+	}
+	if values == nil || in.table.MayReplace(c.Name) || slices.ContainsFunc(in.table.Key, in.table.MayReplace) || in.table.CodeMayChange(in.Query) {
+		return nil
+	}
+	copy(sources, found)
+	return values
+}
+
+// selections lists those that come before anything that may have removed a new row, or changed one of some columns.
+func (in *insertion) selections(columns []string) (found []selection) {
+	table := in.stmt.Relation
+	untouched := !in.Effects.RunsCode
+	for _, e := range in.later {
+		st := e.Effects
+		if e.mayChangeNames() || st.Kind == effects.RollbackTo || e.Text == nil {
+			break
+		}
+		if !e.Query.ComputesNames() && !slices.Contains(e.Query.Names(), table.Relname) {
+			continue
+		}
+		tree := parse(e.Text, in.scope.Lexing)
+		if st.Flags&effects.Writes != 0 {
+			if !in.leavesAlone(tree, st, columns) || in.table.CodeMayChange(e.Query) {
+				break
+			}
+			untouched = untouched && !st.RunsCode && tree.GetUpdateStmt() == nil
+		}
+		n := tree.GetSelectStmt()
+		if len(n.GetFromClause()) != 1 || n.WithClause != nil || n.GroupClause != nil || !e.told {
+			continue
+		}
+		if from := n.FromClause[0].GetRangeVar(); in.names(from) && from.Alias.GetColnames() == nil {
+			s := in.selectionOf(e, n)
+			s.whole = s.whole && untouched && from.Inh
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// mayChangeNames reports whether a name or a constant may mean something else from this statement on.
+func (e entry) mayChangeNames() bool {
+	st := e.Effects
+	return e.followsGap || e.Unseen || st.Flags&(effects.Opaque|effects.ResetsAll) != 0 || st.SetsAny ||
+		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !strings.Contains(set.Name, ".") })
+}
+
+// leavesAlone reports whether a write that reaches the table deletes nothing, and sets none of the columns.
+// A view, a rule, a foreign key, a trigger or a computed column could do that under another name.
+func (in *insertion) leavesAlone(tree *pg.Node, st *effects.Statement, columns []string) bool {
+	switch n := tree.GetNode().(type) {
+	case *pg.Node_InsertStmt:
+		into := n.InsertStmt.Relation
+		return n.InsertStmt.WithClause == nil && n.InsertStmt.OnConflictClause.GetTargetList() == nil && in.scope.Target(into.Schemaname, into.Relname) != nil
+	case *pg.Node_UpdateStmt:
+		return n.UpdateStmt.WithClause == nil && in.names(n.UpdateStmt.Relation) && !st.RunsCode &&
+			!slices.ContainsFunc(in.table.Generated, func(c effects.Column) bool { return c.Computed && slices.Contains(columns, c.Name) }) &&
+			!slices.ContainsFunc(n.UpdateStmt.TargetList, func(set *pg.Node) bool { return slices.Contains(columns, set.GetResTarget().Name) })
+	case *pg.Node_SelectStmt:
+		return n.SelectStmt.WithClause == nil
+	}
+	return false
+}
+
+func (in *insertion) names(table *pg.RangeVar) bool {
+	return table.GetRelname() == in.stmt.Relation.Relname && table.Schemaname == in.stmt.Relation.Schemaname
+}
+
+// onlyColumns reports whether a query gives and sorts by nothing else. A function that returns a set can leave a row out.
+func onlyColumns(n *pg.SelectStmt) bool {
+	return !slices.ContainsFunc(slices.Concat(n.TargetList, n.SortClause), func(item *pg.Node) bool {
+		return item.GetResTarget().GetVal().GetColumnRef() == nil && item.GetSortBy().GetNode().GetColumnRef() == nil
+	})
+}
+
+// dated text depends on the settings of its Parse, which may have been in an earlier transaction.
+var dated = regexp.MustCompile(`^\s*\d{1,4}[-/:.]\d`)
+
+func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
+	s := selection{entry: e, shown: shownColumns(n.TargetList, n.FromClause[0].GetRangeVar(), in.table, true), equal: map[int]value{}}
+	s.whole = e.oneRow && !e.moreRows && len(column(e.rows, nil, 0)) == 1 && // the tag counts only the last Execute's
+		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil && onlyColumns(n)
+	for terms := []*pg.Node{n.WhereClause}; len(terms) > 0 && n.WhereClause != nil; terms = terms[1:] {
+		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
+			terms = append(terms, and.Args...)
+			continue
+		}
+		term := terms[0].GetAExpr()
+		place, v := in.table.Place(lastName(term.GetLexpr().GetColumnRef().GetFields())), given(term.GetRexpr(), e.Bind)
+		if term.GetKind() == pg.A_Expr_Kind_AEXPR_OP && lastName(term.Name) == "=" && place >= 0 && v.data != nil && s.equal[place].data == nil {
+			s.equal[place] = v
+		} else {
+			s.whole = false
+		}
+	}
+	return s
+}
+
+// selected returns a column of a new row, if a query has given it by its primary key, or by other values that only it has.
+func (in *insertion) selected(row, place int, selections []selection) *value {
+	for _, s := range selections {
+		at, isShown := s.shown[place]
+		if !isShown {
+			continue
+		}
+		only := s.whole
+		for place, v := range s.equal {
+			only = only && in.has(row, place, v)
+		}
+		values := column(s.rows, s.Bind, at)
+		matches := slices.Repeat([]bool{only || len(in.table.Key) > 0}, len(values))
+		for _, name := range in.table.Key {
+			key := in.table.Place(name)
+			keys := slices.Repeat([]value{s.equal[key]}, len(values))
+			if at, isShown := s.shown[key]; isShown {
+				keys = column(s.rows, s.Bind, at)
+			}
+			for i := range matches {
+				matches[i] = only || matches[i] && in.has(row, key, keys[i])
+			}
+		}
+		if i := slices.Index(matches, true); i >= 0 {
+			return &values[i]
+		}
+	}
+	return nil
+}
+
+// has reports whether a new row surely has a value in a column.
+func (in *insertion) has(row, place int, v value) bool {
+	i := slices.IndexFunc(in.columns, func(c insertColumn) bool { return c.place == place })
+	if i < 0 || place < 0 || v.data == nil {
+		return false
+	}
+	own := given(in.rows[row][i], in.Bind)
+	n, isInteger := v.integer()
+	switch m, _ := own.integer(); {
+	case own.data == nil:
+		return false
+	case in.columns[i].Sequence != 0:
+		return isInteger && n == m
+	case in.columns[i].UUID && !own.binary:
+		return string(own.data) == v.uuid().String()
+	}
+	return own.binary == v.binary && bytes.Equal(own.data, v.data) && !dated.Match(v.data)
+}

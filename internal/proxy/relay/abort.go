@@ -1,0 +1,225 @@
+package relay
+
+import (
+	"cmp"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// An attempt that cannot go on is thrown away. Its transaction then starts over, or fails.
+
+// rewind runs the transaction again from its start, if it still has that.
+func (s *Session) rewind() {
+	w := s.w
+	if w.journal.Dropped() {
+		s.failFrozen(errNotReplayed(replay.JournalFull))
+		return
+	}
+	if cause := w.basis.LockRefusal(); cause != "" {
+		s.failFrozen(errNotReplayed(cause))
+		return
+	}
+	s.reset()
+	w.recovered = true
+	s.wake()
+}
+
+// reset throws the attempt away, and goes back to where the transaction began.
+func (s *Session) reset() {
+	w := s.w
+	w.ran = w.ran || w.executed && w.attempts > 0
+	if w.cancelled() {
+		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
+	}
+
+	if s.undoDiscard(); w.journal.Told() { // the replay may not come as far
+		w.madeEarlier = w.madeEarlier.with(&w.delta)
+	}
+	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
+	w.cursor, w.attempt = w.checkpoint, attempt{}
+	w.basis.Restart()
+	w.out.Discard()
+	w.params = cmp.Or(w.initial, w.params)
+	if w.portals = w.startPortal; s.cursors != nil {
+		s.cursors.now = s.cursors.start
+	}
+	w.rewindValues()
+	w.journal.Rewind()
+	s.statements.Undo(0)
+}
+
+// withdraw gives the attempt up, and reports whether it is proven to have left nothing.
+// If not, the client has been told what is known instead. fatal ends the session after that.
+func (s *Session) withdraw(fatal *wire.Error) bool {
+	c := &s.w.commit
+	if b := s.backend; b != nil && s.w.pending > 0 && !c.Covered() { // it must be stopped before its client is told
+		s.doom = cmp.Or(fatal, s.doom)
+		b.lose(nil)
+		return false
+	}
+	s.freeze()
+	if c.GiveUp(); c.LeftNothing() {
+		return true
+	}
+	s.r.counters.InDoubt++
+	s.r.counters.DoubtUnknown++
+	s.decide(fatal)
+	return false
+}
+
+// rerun starts over with a transaction that has had no effect.
+func (s *Session) rerun() {
+	if s.withdraw(nil) {
+		s.setLocksAside()
+		s.abandon()
+		s.rewind()
+	}
+}
+
+// rerunAlone is rerun on the primary, on a backend of its own.
+func (s *Session) rerunAlone() {
+	s.w.solo, s.w.unstacked = true, true
+	s.r.counters.Reruns++
+	s.rerun()
+}
+
+// diverged follows a replay that has not given what its client saw. One that the session's own
+// timeout has cut short proves nothing, and starts over if it holds no lock that its client counts on.
+func (s *Session) diverged() {
+	if w := s.w; w.cutShort && w.journal.Verifying() && w.cutShorts < replay.MaxAttempts && w.basis.Locks() == replay.Unlocked && s.movable() && !w.cancelled() {
+		w.cutShorts++
+		s.rerun()
+		return
+	}
+	if w := s.w; w.journal.Verifying() && (s.movable() || s.maySetLocksAside()) && !w.cancelled() && w.values.Retry() {
+		s.rerun()
+		return
+	}
+	cause := s.w.values.Divergence()
+	s.r.counters.Diverged++
+	s.listUnreplayable(cause)
+	s.fail(errNotReplayed(cause))
+}
+
+// fail gives up the transaction, and tells the client why.
+func (s *Session) fail(e *wire.Error) {
+	var fatal *wire.Error
+	if e.Severity == wire.SeverityFatal {
+		fatal = e
+	}
+	if w := s.w; w.started && !w.replica && w.commit.Ending() && s.mayHaveWrittenUnmarked() {
+		w.commit.Run(replay.Risk{Reach: replay.Itself})
+	}
+	if s.withdraw(fatal) {
+		s.failFrozen(e)
+	}
+}
+
+// errStatementsLost follows an 08007, whose client may take all of its request to have run.
+var errStatementsLost = errStateLost(replay.SessionSettings, "the prepared statements that its last request may have changed")
+
+func (s *Session) failFrozen(e *wire.Error) {
+	w := s.w
+	e = w.forPrepared(e)
+	told := s.forRequest(e) // later requests get e itself, since they have committed nothing
+	if told.Code == codeOutcomeUnknown {
+		s.sawPrimary() // the client's next read may be to find out
+	}
+	if e.Severity == wire.SeverityFatal && told != e {
+		s.doom, e = e, told
+	}
+	if s.told == nil && e.Code == codeSerialization {
+		e = errNoPrimary // a login has no transaction to run again
+	}
+	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
+		s.end(e)
+		return
+	}
+	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn() || w.lostOutOfSight(false) != nil) {
+		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
+	}
+	if e.Code == codeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
+		s.doom = cmp.Or(s.doom, errStatementsLost)
+	}
+	if w.commit.Phase() != replay.Proven {
+		s.undoDiscard()
+	}
+	s.loseSequences()
+	if w.started || s.pin == 0 {
+		s.abandon()
+	}
+	ran, resets := w.started || w.recovered || w.journal.Verifying(), w.onlyResets()
+	if ran {
+		s.statements.Undo(0)
+		s.statements.Redo(w.known)
+	}
+	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
+	owed, asServer := w.owed, serverWouldGive(e) && !ran
+	w.failedBefore = w.takenForFailed(w.live.status)
+	over := w.failedBefore && w.live.savepoint == nil // as its client knows
+	w.lostReads = e.Code == codeSerialization && !w.live.block && !w.acted && !w.snapshot
+	w.lostReads = w.lostReads || e.Cause == string(replay.SnapshotIsolation) && w.live.block && !owed && w.onlyReadItsSnapshot()
+
+	if w.commit.Phase() != replay.Proven {
+		w.params = cmp.Or(w.initial, w.params)
+	}
+	w.cursor, w.due = w.live, 0
+	w.out.Discard()
+	if w.portals = w.portals.local(); s.cursors != nil {
+		s.cursors.now = s.cursors.told
+	}
+	s.endJournal()
+	s.settleListening()
+	if !w.block {
+		s.leaveBlock(false)
+	}
+	if w.block {
+		w.status, w.lost, w.untold = wire.Failed, e, !w.skip && !over // or it has had an error already
+	}
+	if asServer {
+		w.lost = nil // nothing of the block has run, so it has failed as it would directly
+	}
+	switch {
+	case resets && s.resetsInPlaceOf(e):
+	case owed, asServer, !w.block && (!ran || w.script.active || w.skip):
+		s.raise(e)
+	case !w.block:
+		w.lost = e
+	}
+	s.wake()
+}
+
+// abandon leaves the backend, whatever is running on it.
+func (s *Session) abandon() {
+	w, b := s.w, s.backend
+	if s.dropLocks(); b == nil {
+		s.setPin(0)
+		return
+	}
+	started := w != nil && w.started
+	running := started && w.asked > 0 && b.queue.front().s == s
+	if started {
+		s.leaveUnjudged()
+	}
+	switch {
+	case s.pin != 0:
+		b.tainted = true
+	case !started, w.seat.followed() && len(b.users) > 1:
+	case w.read, w.onlyPrepared():
+		s.endSegment()
+	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
+		b.tainted = true
+	default:
+		s.run(sqlRollback, support)
+		s.endSegment()
+	}
+	s.setPin(0)
+	b.orphan(s)
+	if running && s.closed && len(b.users) == 1 && !b.tainted {
+		b.signal()
+	}
+	s.release()
+}

@@ -1,0 +1,518 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
+)
+
+// streamFrom is the size from which a row is passed on before all of it has come.
+const streamFrom = 32 << 10
+
+// Backend is one connection to a server.
+type Backend struct {
+	pool.Backend
+	r       *Relay
+	class   *class
+	link    Link
+	id      control.Backend
+	addr    string
+	replica bool         // what the view makes of its node
+	standby bool         // what the server last said of itself
+	ticket  route.Ticket // whose answer confirms it
+
+	cancelDial    func()
+	probes        probes
+	checks        schemaChecks
+	notifications ring[heldNotification]
+	withheld      withheld
+	warmth        warmth
+	parting       parting
+	life          lifeSigns
+
+	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
+	queue      ring[expect]
+	in         []byte // the start of a message
+	reserved   int    // of the relay's memory, for the rest of that
+	rest       int    // bytes still to come of a message that is being streamed
+	types      []byte // of the statement being described
+	status     byte
+	paused     bool
+	heard      bool // since the last sweep
+	warned     bool // that another process has crashed
+	cancels    int  // on their way to it; until they land it gets nothing new
+	portalLeft bool // the proxy's own portal may still be open
+	temp       tempSchema
+
+	roles [len(identity)]string // the OIDs of those in its settings, as roleOID gives them
+
+	usedTemp bool // it may have had a temporary table
+	tainted  bool // it may hold state that nobody can name
+	private  bool // the same, but its last user may have it again
+
+	settings        session.Settings // where they differ from a new connection's
+	schemas         uint32           // where its search path leads, as in eagerSettings; only a hint
+	churn           churn
+	login           backendLogin
+	reported        session.Settings
+	reportedHash    uint64
+	snapshotDefault bool
+	statements      map[string]*prepared
+	uses            uint64
+	unnamed         *session.Statement
+	lastUser        *Session
+	seqOwner        *Session
+	seqUsed         bool
+	use             history
+	plans           codePlans
+	baseline        textBaseline
+	storing         storingKey // as of the last first write
+	storingHash     []byte     // that was kept for that
+	soiledBy        *Session   // whose code it has run since it was last scrubbed
+	ranUnseen       bool       // that may have prepared statements, or deallocated them
+	compiled        compiled
+	defined         map[string]bool // the custom settings that it may have come to know
+	starts          []string        // with anyName, how those names begin
+	absent          map[string]bool // and those that it has been seen to lack since
+	keptFrom        []string        // those that a session has last needed it to lack
+	modules         []uint32        // a function of each library that it has been told to load
+}
+
+// Greeting is what a backend said when it was opened.
+type Greeting struct {
+	PID        uint32
+	Started    int64
+	Parameters map[string]string
+	Isolation  string // default_transaction_isolation
+	EndToEnd   bool   // the server sees the proxy's own address and port, so no relay can have closed the connection in its name
+	Loopback   bool   // so no packet is lost
+
+	RoleOID, DatabaseOID uint32 // zero if the Identity has none
+	Rows                 uint64 // on a standby, as in control.Outset
+	Notices              []byte
+}
+
+// Connected hands the backend its connection.
+func (b *Backend) Connected(link Link, g Greeting) {
+	r := b.r
+	r.now, b.link = r.world.Now(), link
+	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, isSnapshot(g.Isolation)
+	b.life.endToEnd, b.life.loopback = g.EndToEnd, g.Loopback
+	for name, value := range g.Parameters {
+		b.report(name, value)
+	}
+	switch {
+	case b.State != pool.Dialing:
+		link.Close()
+	case b.standby != b.replica:
+		b.Node.Rest(r.now + dialRetry)
+		b.retire()
+	default:
+		if !b.replica {
+			b.class.primaryFailedAt = 0
+		}
+		// The server may have been restarted into another epoch while we dialled.
+		// If this one still stands after the login, it was not.
+		b.enter(pool.Unconfirmed)
+		b.ticket = r.frontier.Ticket()
+		b.arm()
+		b.prove(&g)
+	}
+}
+
+func (r *Relay) confirmBackends() {
+	for _, b := range r.backendsIn(pool.Unconfirmed) {
+		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.proven && b.queue.len() == 0 {
+			b.shareIsolation()
+			b.enter(pool.Busy)
+			b.offer()
+		}
+	}
+}
+
+// report notes a ParameterStatus. Clients talk to a primary, whoever answers.
+func (b *Backend) report(name, value string) {
+	if name == "in_hot_standby" {
+		b.standby, value = value == "on", "off"
+	}
+	if old, had := b.reported.Get(name); had {
+		b.reportedHash -= session.HashPair(name, old)
+	}
+	b.reported.Set(name, value)
+	b.reportedHash += session.HashPair(name, value)
+}
+
+func (b *Backend) forgetEverything() {
+	clear(b.statements)
+	b.settings, b.seqUsed = session.Settings{}, b.seqOwner != nil
+}
+
+func (b *Backend) pause() {
+	if !b.paused {
+		b.paused = true
+		b.link.Pause()
+	}
+}
+
+func (b *Backend) resume() {
+	if b.paused {
+		b.paused = false
+		b.link.Resume()
+	}
+}
+
+// Drained says that the server has taken what was sent.
+func (b *Backend) Drained() {
+	b.r.now = b.r.world.Now()
+	b.wakeBlocked()
+}
+
+func (b *Backend) wakeBlocked() {
+	for _, s := range snapshot(b.users) {
+		if s.backend == b && s.w != nil && s.w.wait == forRoom {
+			s.wake()
+		}
+	}
+}
+
+// Closed says that the connection has ended.
+func (b *Backend) Closed() {
+	if b.withheld.closed = true; len(b.withheld.pieces) > 0 {
+		return
+	}
+	b.r.now = b.r.world.Now()
+	b.noteHangUp()
+	b.noteUnfenced()
+	b.noteBreak()
+	b.lose(nil)
+	b.enter(pool.Gone)
+}
+
+// Receive takes input from the server.
+func (b *Backend) Receive(p []byte) {
+	b.life.backlog += len(p)
+	if b.r.now, b.heard = b.r.world.Now(), true; b.life.awaited {
+		b.life.noteLateWords(p)
+	} else if !b.withhold(p) {
+		if b.read(p); b.queue.len() == 0 {
+			b.life.backlog = 0
+		}
+	}
+}
+
+func (b *Backend) read(p []byte) {
+	defer b.contain()
+	buffered := len(b.in) > 0
+	if buffered {
+		b.in = append(b.in, p...)
+		p = b.in
+	}
+	size := len(p)
+	for len(p) > 0 && b.State < pool.Closing {
+		n := b.take(p)
+		if n == 0 {
+			break
+		}
+		p = p[n:]
+	}
+	switch {
+	case b.State >= pool.Closing:
+		b.in = nil
+	case b.reserved > 0 && len(p) < size && wire.Size(p)*copiesOfReply != b.reserved:
+		b.in = slices.Clone(p)
+		b.r.reserve(&b.reserved, 0)
+	case b.reserved > 0 && (cap(b.in) < wire.Size(p) || len(p) < size):
+		b.in = append(untouched(wire.Size(p)+highWater), p...)
+	case len(p) == 0:
+		b.in = small(b.in)
+	case !buffered || len(p) < size:
+		b.in = append(b.in[:0], p...)
+	}
+}
+
+// take handles the message, or the part of one, that starts p, and returns its
+// length. It returns zero if it needs more.
+func (b *Backend) take(p []byte) int {
+	if b.rest > 0 {
+		n := min(b.rest, len(p))
+		b.rest -= n
+		b.stream(p[:n], true)
+		return n
+	}
+	n := wire.Size(p)
+	switch {
+	case n < 0:
+		b.violation("an invalid length")
+		return 0
+	case n == 0:
+		return 0
+	case n <= len(p) && isRow(p) && b.queue.len() > 0 && b.queue.front().role == client && b.queue.front().s != nil:
+		rows := alike(p, n, keptBuffer)
+		b.reply(rows) // which looks only at their type
+		return len(rows)
+	case n <= len(p):
+		b.message(p[:n])
+		return n
+	case n >= streamFrom && isRow(p) && b.mayStream() && !b.holdsWhole(n):
+		b.rest = n - len(p)
+		b.stream(p, false)
+		return len(p)
+	case n > mostCursorBytes && isRow(p) && b.queue.len() > 0 && b.queue.front().reads == cursorRows:
+		b.rest = n - len(p)
+		b.stream(p, false)
+		return len(p)
+	case n >= largeMessage:
+		b.roomForReply(n)
+	}
+	return 0
+}
+
+func isRow(msg []byte) bool { return msg[0] == wire.DataRow || msg[0] == wire.CopyData }
+
+// mayStream reports whether part of a row may be passed on. If the rest never
+// comes, all that can be done is to drop the client, and some drivers then run
+// the statement again. So it must be certain that nothing has taken effect.
+func (b *Backend) mayStream() bool {
+	if b.queue.len() == 0 || b.queue.front().role != client {
+		return false
+	}
+	s := b.queue.front().s
+	return s == nil || !s.partlyDone && s.w.commit.Covered() && s.w.commit.Token == 0
+}
+
+func (b *Backend) stream(p []byte, midMessage bool) {
+	if s := b.queue.front().s; s != nil && b.queue.front().reads == cursorRows {
+		s.w.holdings.cursor.unfit = true
+	} else if s != nil {
+		s.w.noteRows()
+		s.w.noteReplyTo(b.queue.front())
+		if e := b.queue.front(); e.values != 0 {
+			s.noteValues(e, p, true)
+		}
+		if s.pass(p, midMessage); b.rest == 0 && s.backend == b && (s.client.Torn() || s.w.out.Offered()) {
+			s.deliverPart(false) // until it has the rest, the client can be told nothing
+		}
+	}
+}
+
+func (b *Backend) violation(what string) {
+	b.r.log.Error("the server broke the protocol", "node", b.id.Node, "pid", b.id.PID, "sent", what)
+	b.lose(nil)
+}
+
+// message handles one whole message from the server.
+func (b *Backend) message(msg []byte) {
+	switch kind := msg[0]; {
+	case kind == wire.ParameterStatus:
+		body := wire.Body(msg)
+		b.fixParameters()
+		b.report(b.r.shareText(body.String()), b.r.shareText(body.String()))
+	case kind == wire.NotificationResponse:
+		b.notified(msg)
+	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
+		b.life.noteLastWords(msg)
+		b.endedWith(wire.ParseError(msg))
+	case kind == wire.NoticeResponse:
+		if b.life.noteLastWords(msg); b.queue.len() > 0 && b.queue.front().s != nil {
+			b.queue.front().s.notice(b.queue.front(), msg)
+		}
+	case b.queue.len() == 0:
+		b.violation("a reply to nothing: " + string(kind))
+	case kind == wire.ErrorResponse:
+		b.failed(msg)
+	case kind == wire.ReadyForQuery:
+		b.readyForQuery(msg)
+	default:
+		b.reply(msg)
+	}
+}
+
+// reply handles a message that answers the oldest open one.
+func (b *Backend) reply(msg []byte) {
+	e, kind := b.queue.front(), msg[0]
+	if kind == wire.ParameterDescription {
+		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
+	}
+	if e.reads == schemaChecked && kind == wire.DataRow {
+		e.reads = nothing
+		answered := *e
+		if b.gotCheck(msg); answered.facts != 0 && answered.s != nil {
+			answered.reads = transactionFacts
+			answered.s.read(&answered, msg)
+		}
+	} else if s := e.s; s != nil {
+		if kind == wire.RowDescription && e.sent == wire.Query && len(e.fx) > 0 {
+			s.w.doubts.running = &e.fx[0]
+		}
+		s.reply(e, msg)
+	} else if e.reads == signOfLife && kind == wire.DataRow {
+		b.life.gotNotifying(msg)
+	} else if e.reads == replicaPosition && kind == wire.DataRow {
+		b.gotPosition(e.oid, msg)
+	} else if e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+		b.describedToNobody(e.name, msg)
+	}
+	if b.State >= pool.Closing {
+		return
+	}
+	// The session may have sent more, which can move the queue.
+	switch e = b.queue.front(); kind {
+	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.NoData, wire.PortalSuspended:
+	case wire.RowDescription, wire.CommandComplete, wire.EmptyQueryResponse:
+	default:
+		return
+	}
+	if !e.awaitsReady() {
+		b.continueAfter(b.pop().s)
+	}
+}
+
+// pop takes the oldest message off the queue.
+func (b *Backend) pop() expect {
+	e := b.queue.pop()
+	if e.s != nil {
+		e.s.w.pending--
+		if e.role == client {
+			e.s.w.asked--
+		}
+	}
+	return e
+}
+
+// continueAfter lets a session go on if it was waiting for that reply.
+func (b *Backend) continueAfter(s *Session) {
+	if s == nil {
+		b.offer()
+	} else if w := s.w; w.pending == 0 && w.drain && (w.wait == forReplies || w.wait == forInput) {
+		s.wake()
+	}
+}
+
+func (b *Backend) readyForQuery(msg []byte) {
+	if len(msg) != wire.HeaderSize+1 || !b.queue.front().awaitsReady() {
+		b.violation("an early ReadyForQuery")
+		return
+	}
+	e := b.pop()
+	b.status = msg[wire.HeaderSize]
+	if s := e.s; s != nil {
+		w := s.w
+		w.backendStatus = b.status
+		s.noteEnd()
+		switch {
+		case e.reads == requestEnded:
+			s.requestEnded(b.status)
+		case b.status != wire.Idle, w.backendBlock == unbegun:
+		case e.reads == transactionOver:
+			s.ended()
+		case e.reads == barrierDone && w.epilogue == sent:
+			s.passedBarrier()
+		}
+	} else if e.reads == sampleEnded {
+		b.sampleEnded()
+	} else if e.reads == signOfLife {
+		b.answeredPing(e.sent)
+	} else if e.reads == transactionOver && b.status != wire.Idle && len(b.users) > 0 {
+		b.lose(nil) // a client that has left has its block open, and others are behind it
+		return
+	}
+	b.continueAfter(e.s)
+	if e.reads != replicaPosition { // the read behind a probe is the one that bears the round trip
+		b.Progress = b.r.now
+	}
+}
+
+// failed handles an ErrorResponse. After one in the extended protocol the
+// server ignores everything up to a Sync, and the queue must do the same.
+func (b *Backend) failed(msg []byte) {
+	e := *b.queue.front()
+	s := e.s
+	if e.role != client && e.role != optional && (s == nil || s.w.seat.shared()) || e.role == prelude {
+		// What the server now skips, and what state it has, is in doubt for
+		// everyone on it.
+		if s != nil && e.role == prelude {
+			s.noteRefusedSettings(string(wire.Field(msg, 'C')))
+		}
+		b.misfit(s, &e, wire.ParseError(msg))
+		return
+	}
+	if e.reads == schemaChecked {
+		e.reads, b.queue.front().reads = nothing, nothing
+		b.checkFailed(true)
+	}
+	b.forget(&e)
+	synced := e.awaitsReady()
+	for !synced && b.queue.len() > 0 {
+		if synced = b.queue.front().sent == wire.Sync; !synced {
+			skipped := b.pop()
+			b.forget(&skipped)
+		}
+	}
+	if s == nil {
+		return // it was left with a Sync behind it
+	}
+	if !synced {
+		s.send(syncMessage, support)
+	}
+	s.failedOn(&e, msg)
+}
+
+// forget takes back the assumption that a message has had its effect.
+func (b *Backend) forget(e *expect) {
+	if e.role == epilogue && e.s != nil {
+		e.s.w.epilogue = failed // whichever message's error has skipped it
+	}
+	switch e.reads {
+	case sequencesCleared:
+		if b.seqUsed = true; e.s != nil {
+			e.s.w.ownedSequences = false
+		}
+		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again
+			b.seqOwner = nil
+		}
+	case blockOpened:
+		if e.s != nil {
+			e.s.w.backendBlock = unbegun
+		}
+	case schemaChecked:
+		b.checkFailed(false)
+	case plansDiscarded:
+		b.plans.doubt()
+	case moduleLoaded:
+		b.modules = nil
+	case portalClosed:
+		b.portalLeft = true
+	case replicaPosition:
+		b.probeFailed(e.oid)
+	case statementClosed:
+		b.mayStillHave(e.name)
+	}
+	if e.st == nil {
+		return
+	}
+	if e.st == sqlSentinel && e.s != nil {
+		e.s.w.exposed = nil // the code behind it has not run either
+	}
+	if delete(b.statements, e.name); e.name == "" {
+		b.unnamed = nil
+	}
+	b.mayStillHave(e.name)
+}
+
+// orphan drops the replies that are owed to a session.
+func (b *Backend) orphan(s *Session) {
+	for i := range b.queue.len() {
+		e := b.queue.at(i)
+		if e.s != s {
+			continue
+		}
+		e.wasted = e.role != optional && s.w.read // the replies to a prelude come only with the read's
+		if e.s = nil; e.role != client && s.w.seat == leadsWrites {
+			e.role = optional // whatever fails, it leaves the backend fit for the rest of the stack
+		}
+	}
+}

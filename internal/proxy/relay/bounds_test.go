@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+func TestALongBeginIsNotKept(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	w.want("the block", c.query("begin /* "+strings.Repeat("x", 2000)+" */")+c.query(insertRow)+c.query("commit"), "")
+	for text := range w.relay.controls {
+		w.want("a long text is kept", len(text) > 2000, false)
+	}
+}
+
+// If each command walked the channels, this would take hours.
+func TestAListenCostsTheSameBesideManyChannels(t *testing.T) {
+	const many = 500_000
+	l := &listening{channels: map[string]struct{}{}, kept: map[string]bool{}}
+	for i := range many {
+		l.channels[strconv.Itoa(i)] = struct{}{}
+	}
+	s := &Session{listening: l}
+	for name := range l.channels {
+		s.keepListening(session.Event{Kind: session.Unlistened})
+		s.keepListening(session.Event{Kind: session.Listened, Name: name})
+	}
+	if len(l.kept) != 1 {
+		t.Errorf("%d channels outlast UNLISTEN *", len(l.kept)-1)
+	}
+}
+
+func TestUnreplayableShapesPastTheLimitShareARow(t *testing.T) {
+	r := newSimulation(t, 1, 2).relay
+	for i := range 10_000 {
+		r.forecast.count(barredShape{"app", strconv.Itoa(i), "why"})
+	}
+	if others := r.forecast.barred[barredShape{"", "(others)", "why"}]; len(r.forecast.barred) != 1001 || others != 9000 {
+		t.Errorf("%d rows, and %d others", len(r.forecast.barred), others)
+	}
+}
+
+// vastFleet is a World whose proxies have ten times the sessions that can be listed.
+type vastFleet struct{ *simulation }
+
+func (w vastFleet) Census(_ control.Question, done func(*control.Census, error)) {
+	w.later(func() { done(&control.Census{Sessions: 10 * control.MaxActivity}, nil) })
+}
+
+func TestTooManySessionsAreNotListed(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	w.relay.world = vastFleet{w}
+	w.want("the list", c.query("select count(*) from pg_stat_activity"), codeLimit)
+	w.want("a write", c.query(insertRow), "")
+}
+
+// If each piece walked the statements, this would take hours.
+func TestAPieceCostsTheSameInALongQuery(t *testing.T) {
+	const many = 500_000
+	c := newSimulation(t, 1, 2).newClient()
+	c.query(insertRow)
+	c.s.activate()
+	c.s.backend = &Backend{}
+	q := c.s.class.db.analyzer.Analyze([]byte("select n as long_query from t"), c.s.told.Lexing)
+	if q.Statements = make([]effects.Statement, many); !q.UsesCatalog() {
+		t.Fatal("it would not be weighed")
+	}
+	for range many {
+		c.s.weigh(q, nil)
+	}
+}
+
+// If each piece counted the characters before it, this would take hours.
+func TestAPieceIsPlacedWithoutCountingALongQueryAgain(t *testing.T) {
+	const many, each = 500_000, "select 'ééééé';"
+	c := newSimulation(t, 1, 2).newClient()
+	c.query(insertRow)
+	c.s.activate()
+	w := c.s.w
+	w.script = script{msg: wire.AppendText(nil, wire.Query, []byte(strings.Repeat(each, many))), query: &effects.Query{Statements: make([]effects.Statement, many)}}
+	for i := range many + 2 {
+		piece := i % many // and then from the start again
+		if c.s.pieceMessage(piece, piece+1, nil); w.shift != piece*utf8.RuneCountInString(each) {
+			t.Fatalf("piece %d is %d characters into its Query", piece, w.shift)
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/replay"
+)
+
+// noteBreak follows a connection's end for which the server gave no reason.
+func (b *Backend) noteBreak() {
+	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
+		return
+	}
+	if s := b.served(); s != nil && s.w != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() && !s.onlyAwaitsLock() {
+		s.w.basis.Broke(replay.Break{Request: s.w.began, Node: b.id.Node, At: b.r.now})
+	}
+}
+
+// agentLostAt returns when a connection to a voter's agent last ended, or zero.
+func (r *Relay) agentLostAt(node string) time.Duration {
+	for _, v := range r.rounds.voters {
+		if v.node.Name == node {
+			return v.lostAt
+		}
+	}
+	return 0
+}

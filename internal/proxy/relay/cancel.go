@@ -1,0 +1,241 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// Cancel interrupts the statement of the session that has this key, and
+// reports whether this relay has such a session.
+func (r *Relay) Cancel(key control.CancelKey) bool { return r.CancelBegunBy(key, r.world.Now()) }
+
+// CancelBegunBy is Cancel for one that may be late. It spares a request that began after that reading of World.Now.
+func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
+	s := r.sessions[key] // by a seeded hash of all of it, so timing gives no part away
+	if s == nil {
+		r.keeping.early.add(key, by)
+		return false
+	}
+	if s.w != nil && s.adopted().began > by {
+		return true
+	}
+	r.now = r.world.Now()
+	r.counters.Cancels++
+	if w := s.w; w != nil && w.began != 0 && !w.skip && (s.midRequest || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
+		s.cancel()
+	}
+	return true
+}
+
+// LinkOf returns the connection of the session that has this key, or nil.
+func (r *Relay) LinkOf(key control.CancelKey) Link {
+	if s := r.sessions[key]; s != nil {
+		return s.client.Link()
+	}
+	return nil
+}
+
+// earlyCancels is the latest that found no session, and when they came. Theirs may be on its way from another worker.
+type earlyCancels struct {
+	newer, older map[control.CancelKey]time.Duration
+}
+
+func (c *earlyCancels) add(key control.CancelKey, by time.Duration) {
+	const generation = 4096
+	if earlier, came := c.take(key); came {
+		by = max(by, earlier)
+	}
+	if c.newer == nil || len(c.newer) == generation {
+		c.newer, c.older = map[control.CancelKey]time.Duration{}, c.newer
+	}
+	c.newer[key] = by
+}
+
+func (c *earlyCancels) take(key control.CancelKey) (by time.Duration, came bool) {
+	if by, came = c.newer[key]; !came {
+		by, came = c.older[key]
+	}
+	delete(c.newer, key)
+	delete(c.older, key)
+	return by, came
+}
+
+func (s *Session) takeEarlyCancel() {
+	if by, came := s.r.keeping.early.take(s.key); came {
+		s.r.CancelBegunBy(s.key, by)
+	}
+}
+
+func (s *Session) cancel() {
+	w, b := s.w, s.backend
+	s.kept.touch()
+	switch w.cancelOwed = 0; {
+	case w.wait == forDelegate:
+		w.cancelOwed = w.began // see stoppedByCancel
+		w.reads.delegate.giveUp()
+	case w.wait == forNews: // it comes too late
+	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
+		w.cancelOwed = w.began // it may have committed, or the backend is still on its earlier statements
+	case w.seat.limited() && w.pending > 0:
+		w.cancelOwed = w.began // it ends in a moment, or runs again
+	case w.seat.followed():
+		w.cancelSent = w.began // it is too late, unless the backend is lost
+	case w.joined > 0:
+		s.fail(errCanceled)
+	case w.pending > 0 && b != nil && b.queue.front().s == s:
+		b.evict() // a cancel hits whichever statement is running when it lands
+		b.signal()
+		w.cancelSent = w.began
+	case !w.started && w.wait == forRoom:
+		w.cancelOwed = w.began // its transaction may have committed, with only the Sync left to answer
+	case w.read, !w.started && w.wait != forInput:
+		s.fail(errCanceled)
+	case w.pending > 0 && b != nil:
+		w.cancelOwed = w.began // it is behind another session's commit
+	case w.wait == forPin:
+		s.wakeToRefuse(errCanceled)
+	case w.wait == forHub:
+		s.refuseSubscription(errCanceled)
+	case w.wait != forInput:
+		w.cancelOwed = w.began // see stoppedByCancel
+	}
+}
+
+// forgetLateCancel comes between two steps. What a client sends once it has all its replies is spared, though no Sync came before it.
+func (w *work) forgetLateCancel() {
+	if w.cancelled() && !w.script.active && len(w.unread()) == 0 && w.pending == 0 && w.out.Len() == 0 && !w.journal.Verifying() {
+		w.cancelOwed, w.cancelSent = 0, 0
+	}
+}
+
+// missedSignal reports whether the request goes on although it was signalled. A server drops a signal that comes
+// between two statements, or overtakes one. Code that may trap a cancel gets only one.
+func (w *work) missedSignal() bool {
+	return w.began != 0 && w.cancelSent == w.began && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
+}
+
+// cancelled reports whether the client has asked for the present request to stop. It is then never started afresh.
+func (w *work) cancelled() bool {
+	return w.began != 0 && (w.cancelOwed == w.began || w.cancelSent == w.began)
+}
+
+// stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
+func (s *Session) stoppedByCancel() bool {
+	w := s.w
+	if w.began == 0 || w.cancelOwed != w.began && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != alone) {
+		return false
+	}
+	if s.caughtUp() {
+		w.cancelOwed = 0
+		s.refuse(errCanceled)
+	}
+	return true
+}
+
+// onlyCancelled reports whether replies end in a cancel and show nothing of the data.
+func onlyCancelled(replies []byte) bool {
+	for msg := range wire.Messages(replies) {
+		switch replies = replies[len(msg):]; msg[0] {
+		case wire.ErrorResponse:
+			return len(replies) == 0 && string(wire.Field(msg, 'C')) == codeCanceled
+		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.NoticeResponse:
+			return false
+		}
+	}
+	return false
+}
+
+// signal cancels the backend's statement, unless that is a commit.
+func (b *Backend) signal() {
+	b.cancels++
+	b.probes.cancelled = b.probes.sent
+	b.r.world.Cancel(b.id, func(err error) {
+		b.r.now = b.r.world.Now()
+		if b.cancels--; errors.Is(err, control.ErrNothingToCancel) {
+			b.signalCameEarly()
+		} else if err != nil {
+			b.signalFailed(err)
+		}
+		b.wakeBlocked()
+		b.offer()
+	})
+}
+
+// signalCameEarly has a cancel tried again that no statement can have had, if the statement would not otherwise get a second.
+func (b *Backend) signalCameEarly() {
+	if s := b.served(); s != nil && s.w != nil && !b.paused {
+		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.skip && w.asked > 0 {
+			w.cancelOwed = w.began
+		}
+	}
+}
+
+// signalFailed has the client's cancel tried again, for as long as its request lasts.
+func (b *Backend) signalFailed(err error) {
+	if !b.tainted {
+		b.r.log.Warn("cannot cancel a statement yet", "node", b.id.Node, "pid", b.id.PID, "error", err)
+	}
+	b.tainted = true // the signal may yet come
+	for _, s := range b.users {
+		if w := s.w; w != nil && w.cancelled() && !w.skip {
+			w.cancelOwed = w.began
+		}
+	}
+}
+
+// desert hangs up on a backend that is working for nobody, and stops any client's statement there.
+func (b *Backend) desert() {
+	running := false
+	for i := range b.queue.len() {
+		e := b.queue.at(i)
+		running = running || e.role == client && e.reads != replicaPosition
+	}
+	if b.retire(); running {
+		b.r.stopDeserted(b.id, b.r.now+b.r.cfg.Hold)
+	}
+}
+
+// stopDeserted keeps trying until then, as the agent may be restarting.
+func (r *Relay) stopDeserted(id control.Backend, until time.Duration) {
+	r.world.Cancel(id, func(err error) {
+		if err != nil && !errors.Is(err, control.ErrNothingToCancel) && r.world.Now() < until {
+			r.stopDeserted(id, until)
+		}
+	})
+}
+
+// outlastsCancel reports whether the session's statement is to be signalled again.
+func (s *Session) outlastsCancel() bool {
+	if s == nil {
+		return false
+	}
+	w := s.w
+	if w.read && !w.callsCode {
+		return w.began != 0 && w.cancelSent == w.began
+	}
+	return w.missedSignal() && w.asked > 0 && !w.copying && (w.read || w.seat == alone)
+}
+
+// stopWastedReads cancels long reads whose result nobody will get, and what has outlasted its cancel.
+// Only reads are ever sent behind a read, and such a write is alone, so the cancel can hit nothing else.
+func (r *Relay) stopWastedReads() {
+	for i := 0; i < len(r.backends); i++ {
+		b := r.backends[i]
+		if b.State != pool.Busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.Progress < max(pool.Stall, b.Line.Patience()) {
+			continue
+		}
+		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
+			s.checkFresh() // no more evidence can come
+		}
+		if b.State == pool.Busy && b.queue.len() > 0 && (b.queue.front().wasted || b.queue.front().s.outlastsCancel()) {
+			b.evict()
+			b.signal()
+			b.Progress = r.now
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"net/netip"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// transit is how long a session may take to reach another process's relay.
+const transit = 100 * time.Millisecond
+
+// Answer tells another proxy, or this one, about the sessions here. origin is the time at which World.Now was zero.
+func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.Answer)) {
+	r.now = r.world.Now()
+	a := control.Answer{
+		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movedAt != 0 && r.now-r.movedAt < transit,
+		Claimed: q.Claimant != "" && q.Claimant != r.claimant && r.numbering.claims(q.From),
+	}
+	if a.Clients = r.countClients(q.Clients); q.Spare != nil {
+		r.closeSpare(q.Spare)
+	}
+	list := func(user string, pid uint32) {
+		if pid >= q.From && pid <= q.To {
+			a.PIDs[user] = append(a.PIDs[user], pid)
+		}
+	}
+	for _, b := range r.backends {
+		if b.id.Node == q.Node && b.id.PID != 0 {
+			a.Owners = append(a.Owners, b.owner())
+			list(b.class.User, b.id.PID+probe.SparePIDs)
+		}
+	}
+	if q.Locks {
+		a.Locks = r.claimableLocks()
+	}
+	if q.ReplaysOf != 0 {
+		a.Replays = r.tablesOfReplays(q.ReplaysOf)
+	}
+	if q.Kept != nil {
+		r.keepForReplays(q.Kept)
+	}
+	lists := q.Activity && a.Sessions <= control.MaxActivity
+	if lists {
+		a.Activity = make([]control.Activity, 0, a.Sessions)
+	}
+	if q.To != 0 || lists {
+		for _, s := range r.sessions {
+			if s.hub != nil {
+				continue
+			}
+			if list(s.class.User, s.key.PID); lists && s.told != nil {
+				a.Activity = append(a.Activity, s.activity(origin, q.ASCII))
+			}
+		}
+	}
+	r.deliverSignals(q.Signals, a, done)
+}
+
+func (b *Backend) owner() control.Owner {
+	o := control.Owner{Backend: b.id.PID}
+	if s := b.served(); s != nil && s.hub == nil {
+		o.Session, o.Sure = s.key.PID, s.pin != 0
+	}
+	return o
+}
+
+// activity stands for the session's row in pg_stat_activity, where no backend of the primary has a better one.
+func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
+	at := func(d time.Duration) time.Time { return origin.Add(d).UTC().Truncate(time.Microsecond) }
+	a := control.Activity{PID: s.key.PID, User: s.class.User, Database: s.class.Database, Application: s.told.Get("application_name")}
+	if address, err := netip.ParseAddrPort(s.address); err == nil {
+		a.Client.Addr, a.Client.Port = address.Addr().WithZone("").String(), address.Port()
+	}
+	a.Client.Start = at(s.since)
+	w, state := s.w, &a.State
+	if w != nil && s.midRequest {
+		state.State, state.Query, state.Start = "active", printable(w.running(), ascii), at(max(w.began, s.since))
+		state.Change, state.Transaction = state.Start, state.Start
+		return a
+	}
+	state.State, state.Change, state.WaitType, state.Wait = "idle", at(s.idleFrom(max(s.readyAt, s.since))), "Client", "ClientRead"
+	if w != nil && w.executing != nil {
+		state.Query = printable(w.executing.Written(), ascii)
+	} else if w != nil {
+		state.Query = printable(w.lastQuery, ascii)
+	}
+	if w != nil && w.status == wire.InBlock {
+		state.State, state.Transaction = "idle in transaction", state.Change
+	} else if w != nil && w.status == wire.Failed {
+		state.State = "idle in transaction (aborted)"
+	}
+	return a
+}
+
+// running returns the text of the request that is under way, as far as it is known.
+func (w *work) running() []byte {
+	switch c := &w.script; {
+	case c.active && c.msg[0] == wire.Query && c.malformed == nil:
+		return c.text()
+	case w.executing != nil:
+		return w.executing.Written()
+	case w.query != nil:
+		return []byte(w.query.Shape)
+	}
+	return nil
+}
+
+// keepQuery follows a Query. The backend's own last statement may be one of the proxy's.
+func (w *work) keepQuery() {
+	if w.executing = nil; w.readyStatus() != wire.Idle {
+		text := w.script.text()
+		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), longestQuery)]...)
+	}
+}
+
+// longestQuery is where the server cuts the text of one.
+const longestQuery = 1023
+
+// printable cuts a client's text, and leaves in it only what the asker's database can hold.
+func printable(text []byte, ascii bool) string {
+	return strings.Map(func(c rune) rune {
+		if c == 0 || c == utf8.RuneError || ascii && c >= utf8.RuneSelf {
+			return '?'
+		}
+		return c
+	}, string(text[:min(len(text), longestQuery)]))
+}

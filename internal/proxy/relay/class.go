@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"strconv"
+	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+)
+
+// Identity is who a backend logs in as.
+type Identity struct {
+	User, Database string
+	// Profile changes when the server's defaults for them do.
+	Profile string
+	Outset  control.Outset // as of the client's login
+	// Credentials are only handed back to the World.
+	Credentials any
+	// Packet is set for World.Dial. It is the settings for the startup packet.
+	Packet session.Settings
+
+	member bool // it is a class's, and no news
+}
+
+type classKey struct{ user, database, profile string }
+
+// databaseKey tells a database from another that has had its name.
+func databaseKey(who *Identity) string {
+	return strconv.FormatUint(uint64(who.Outset.DatabaseOID), 10) + "/" + who.Database
+}
+
+// class is the sessions that can use each other's backends.
+type class struct {
+	rights        schemaRights
+	apart         apartRate
+	storingHashes map[storingKey][]byte
+	undelegated   map[uint64]time.Duration // until when a shape stays on the primary within a block
+
+	Identity
+	*pool.Class
+	db       *database
+	sessions int
+	emptyAt  time.Duration // when its last session left
+	failedAt time.Duration // when a login of a backend last did
+	probeAt  time.Duration // before then, its backends are sent no probe
+
+	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
+	askingForRoom   bool
+
+	names           nameUse
+	samples         samples
+	logins          classLogins
+	private         *session.Settings        // the startup packet of its one session, if it is a private class
+	startup         session.Settings         // what its backends get of its sessions' startup packets
+	resetLate       []string                 // the settings from those that code has been refused for, so that others get them at once
+	takesRights     bool                     // see mayNeedRole
+	skipsTriggers   bool                     // some of its backends may have logged in with event triggers off
+	passedOn        [len(inheritable)]string // to its sessions
+	snapshotDefault bool
+	greetings       map[uint64]greeting
+}
+
+// join adds a session to its class.
+func (r *Relay) join(who Identity) *class {
+	c := r.classes[classKey{who.User, who.Database, who.Profile}]
+	if c == nil {
+		for _, other := range r.classes {
+			if other.User == who.User && other.Database == who.Database && other.Outset.RoleOID == who.Outset.RoleOID && who.isNews() {
+				r.learn(other, &who.Outset)
+			}
+		}
+		c = r.newClass(who)
+	}
+	if who.isNews() {
+		r.learn(c, &who.Outset)
+	}
+	c.Credentials = who.Credentials // the latest password is the one that works
+	c.sessions++
+	return c
+}
+
+// isNews reports whether the Outset has just been looked up.
+func (who *Identity) isNews() bool { return !who.member && who.Outset.RoleOID != 0 }
+
+func (r *Relay) newClass(who Identity) *class {
+	db := r.databases[databaseKey(&who)]
+	if db == nil {
+		db = &database{name: who.Database}
+		r.databases[databaseKey(&who)] = db
+	}
+	db.classes++
+	who.member = true
+	c := &class{Identity: who, db: db, greetings: map[uint64]greeting{}}
+	c.Class, r.classes[classKey{who.User, who.Database, who.Profile}] = r.sched.NewClass(c), c
+	r.assignQuota(c)
+	return c
+}
+
+func (c *class) leave(now time.Duration) {
+	c.sessions--
+	c.emptyAt = now
+}
+
+// forgetClass drops a class that has neither sessions nor backends.
+func (r *Relay) forgetClass(key classKey, c *class) {
+	delete(r.classes, key)
+	r.sched.Forget(c.Class)
+	if c.db.classes--; c.db.classes == 0 {
+		delete(r.databases, databaseKey(&c.Identity))
+	}
+}
+
+func (r *Relay) node(name string) (control.Node, bool) {
+	for _, n := range r.view.Nodes {
+		if n.Name == name {
+			return n, true
+		}
+	}
+	return control.Node{}, false
+}

@@ -1,0 +1,386 @@
+package relay
+
+import (
+	"bytes"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+var plainBegin = &effects.Statement{Kind: effects.Begin}
+
+func opensBlock(st *effects.Statement) bool {
+	return st.Kind == effects.Begin || st.Kind == effects.StartTransaction
+}
+
+func endsBlock(st *effects.Statement) bool {
+	return st.Kind == effects.Commit || st.Kind == effects.Rollback
+}
+
+// command runs the statements that the proxy carries out itself, under either
+// protocol. more says that a Query goes on after it. If it is handled but not
+// done, the session is waiting or the request has failed.
+func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool) (handled, done bool) {
+	if s.repeatsLoss(q, stmts) {
+		return true, false
+	}
+	if len(stmts) != 1 {
+		return false, false
+	}
+	w, st := s.w, &stmts[0]
+	switch st.Kind {
+	case effects.Plain:
+		if s.locks != nil && st.Flags&effects.SessionLock != 0 {
+			return s.answersLockStatement(q, more)
+		}
+	case effects.Begin, effects.StartTransaction:
+		return true, s.take(s.checkSnapshot(stmts)) && s.beginBlock(st)
+	case effects.Commit, effects.Rollback:
+		return true, s.endBlock(st)
+	case effects.Deallocate, effects.DeallocateAll:
+		return true, s.take(s.checkSnapshot(stmts)) && s.deallocate(q, st, more)
+	case effects.Listen, effects.Unlisten:
+		shares := s.hub == nil && !s.ownsLogin()
+		return shares, shares && s.listen(q, st, more)
+	case effects.Savepoint, effects.Release, effects.RollbackTo:
+		if w.wrapped() {
+			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
+			return true, false
+		}
+		if w.inLostBlock() {
+			return true, s.savepointInLostBlock(st)
+		}
+	case effects.PrepareTransaction:
+		if failure := w.lost; w.inLostBlock() {
+			s.leaveBlock(false)
+			s.raise(failure)
+			return true, false
+		}
+	}
+	return false, false
+}
+
+// usable waits for earlier replies, and refuses a command in a failed block.
+func (s *Session) usable() bool {
+	if !s.caughtUp() {
+		return false
+	}
+	if s.w.status == wire.Failed {
+		s.refuse(errFailedBlock)
+		return false
+	}
+	return true
+}
+
+// commandText returns the text of the one statement being executed.
+func (s *Session) commandText() []byte {
+	if c := &s.w.script; c.active {
+		return s.pieceText(c.next, c.next+1)
+	}
+	return s.w.executing.Text
+}
+
+// control returns a BEGIN command as a statement of the proxy's own.
+func (r *Relay) control(text []byte) *session.Statement {
+	const maxControls, longest = 256, 1024
+	if len(text) > longest {
+		return session.Own(string(text))
+	}
+	if st := r.controls[string(text)]; st != nil {
+		return st
+	}
+	return remember(r.controls, maxControls, string(text), session.Own(string(text)))
+}
+
+// beginBlock answers BEGIN without a backend if it can. A session that has
+// only begun holds nothing, and the first statement saves a round trip.
+func (s *Session) beginBlock(st *effects.Statement) bool {
+	w := s.w
+	if !s.usable() {
+		return false
+	}
+	begin := s.r.control(bytes.TrimSpace(s.commandText()))
+	if w.started || w.block {
+		// It joins a transaction that is under way, and its options may be refused.
+		if !w.rebegun {
+			if s.enter(nil, nil, nil) {
+				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
+				if w.options = amended; w.block {
+					s.warn(warnInBlock)
+				}
+				s.run(begin, support)
+			}
+			return false
+		}
+		w.rebegun = false
+	}
+	if !w.block {
+		w.begin, w.beginFx = begin, st
+		s.startBlockClock()
+	}
+	w.block, w.backendBlock, w.status = true, asClients, wire.InBlock
+	if st.Kind == effects.StartTransaction {
+		s.complete("START TRANSACTION")
+	} else {
+		s.complete("BEGIN")
+	}
+	return true
+}
+
+// openBlock sends the BEGIN that the client has been promised.
+func (s *Session) openBlock() {
+	w := s.w
+	level := effects.DefaultIsolation
+	if w.block {
+		s.run(w.begin, support).reads = blockOpened
+		level = w.beginFx.Isolation
+	}
+	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
+	if level == effects.DefaultIsolation && !w.snapshot && (w.block || w.journal.Verifying()) {
+		// A reload may have raised the default, and nothing reports that.
+		if w.own |= owesIsolation; !w.block {
+			s.askFacts(w.owedIsolation(), 0)
+			s.send(syncMessage, support) // from PostgreSQL 18 the batch would otherwise count as a block
+		}
+	}
+}
+
+// gotIsolation takes the level at which the backend has begun the transaction.
+func (s *Session) gotIsolation(level []byte) {
+	if w := s.w; isSnapshot(string(level)) {
+		if w.snapshot = true; w.ran && w.journal.Verifying() {
+			s.fail(errNotReplayed(replay.SnapshotIsolation))
+		}
+	}
+}
+
+// failBlock makes the backend's new block a failed one, as the client's is. The
+// server then decides which error each further request deserves.
+func (s *Session) failBlock() {
+	s.send(s.r.named(wire.Describe, 'S', noStatement), optional)
+	s.w.commit.Fail()
+	s.endSegment()
+}
+
+// reopenBlock gives the backend a failed block, after an error at the BEGIN that the client has
+// long had its answer to. Or the client's next statements would each commit on their own.
+func (s *Session) reopenBlock() {
+	s.run(sqlBegin, support).reads = blockOpened
+	s.failBlock()
+}
+
+// defaultsToSnapshot reports whether the session's transactions are repeatable
+// read or serializable unless they say otherwise, given whether the server's are.
+func (s *Session) defaultsToSnapshot(server bool) bool {
+	if level := s.eagerSettings().isolation; level != effects.DefaultIsolation {
+		return level == effects.Snapshot
+	}
+	return server
+}
+
+func isSnapshot(level string) bool { return level != "read committed" && level != "read uncommitted" }
+
+// endBlock runs COMMIT or ROLLBACK.
+func (s *Session) endBlock(st *effects.Statement) bool {
+	w := s.w
+	if st.Chain && !w.block {
+		s.refuse(errNeedsBlock(commandTag(st.Kind == effects.Commit) + " AND CHAIN"))
+		return false
+	}
+	if !w.block {
+		if !s.caughtUp() {
+			return false
+		}
+		if !w.warned {
+			s.warn(warnNoBlock)
+			w.warned = w.started
+		}
+	}
+	if st.Chain && st.Kind == effects.Rollback && w.inLostBlock() {
+		s.raise(w.lost) // what SET TRANSACTION chose has gone with the block
+		return false
+	}
+	if st.Chain && w.status == wire.Failed && w.lost == nil && !w.inherited && !w.delta.HasSavepoint() {
+		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
+	}
+	if w.started && w.hidesCommitText(st) {
+		s.refuse(errCommitNeedsText)
+		return false
+	}
+	if w.started {
+		w.atCommit = st.Kind == effects.Commit
+		w.out.KeepTag() // the commit is no part of the statement before it
+		return s.commit(st)
+	}
+	commits, failure := st.Kind == effects.Commit, w.lost
+	if failure != nil && !failure.Repeated && w.untold && w.lostReads && (!st.Chain || w.chainsByItsBegin()) { // see onlyReadItsSnapshot
+		failure, w.status = nil, wire.InBlock
+	}
+	tag := commandTag(commits && w.status != wire.Failed)
+	s.leaveBlock(st.Chain && (failure == nil || !commits))
+	if commits && failure != nil {
+		s.raise(failure) // the client must not take a quiet ROLLBACK for success
+		return false
+	}
+	s.complete(tag)
+	return true
+}
+
+func commandTag(commits bool) string {
+	if commits {
+		return "COMMIT"
+	}
+	return "ROLLBACK"
+}
+
+// leaveBlock ends the client's block, and with chain starts another like it.
+func (s *Session) leaveBlock(chain bool) {
+	w := s.w
+	w.portals, w.savepoint, w.lost, w.untold, w.inherited = portals{}, nil, nil, false, chain
+	if w.block, w.status, w.options = chain, wire.InBlock, asBegun; !chain {
+		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
+	}
+	s.startBlockClock()
+}
+
+func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
+	w, all := s.w, st.Kind == effects.DeallocateAll
+	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
+	hidden := s.hidesLoss()
+	if !w.looksOpen() && !hidden && !s.usable() {
+		return false
+	}
+	if !all && s.statements.Get([]byte(st.Name)) == nil {
+		s.refuse(errNoStatement(st.Name))
+		return false
+	}
+	if (w.block || more || !w.script.active && !w.deallocatesAlone(st.Kind)) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
+		if !s.join(q, more) {
+			return false
+		}
+		s.takeSnapshot()
+		w.queried = true
+	}
+	if all {
+		s.statements.DropNamed()
+		s.complete("DEALLOCATE ALL")
+	} else {
+		s.statements.Put(st.Name, nil)
+		s.complete("DEALLOCATE")
+	}
+	return true
+}
+
+// join starts the backend's transaction for a command that the proxy runs
+// itself. more says that a Query goes on after it.
+func (s *Session) join(q *effects.Query, more bool) bool {
+	if !s.enter(q, nil, nil) {
+		return false
+	}
+	if w := s.w; more && !w.inBlock() {
+		s.wrap(forQuery)
+	}
+	return true
+}
+
+// standInForCommand gives the backend a transaction to end. The server treats a batch's later Executes otherwise than its first, so it gets one if more may follow.
+func (s *Session) standInForCommand() {
+	w := s.w
+	follows, seen := !w.block && !w.script.active && !s.class.db.analyzer.Builtin(), 0
+	for msg := range wire.Messages(w.unread()) {
+		if seen++; seen == 2 {
+			follows = follows && msg[0] != wire.Sync
+			break
+		}
+	}
+	if follows {
+		s.run(sqlIsolation, support)
+	} else {
+		s.sendClose('S', noStatement, support)
+	}
+}
+
+// takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
+func (s *Session) takeSnapshot() { s.run(sqlGet[1], support, []byte("role")) }
+
+// afterExecute follows statements that have just been sent.
+func (s *Session) afterExecute(stmts []effects.Statement) {
+	if s.noteUseOfLent(stmts); len(stmts) != 1 {
+		return
+	}
+	switch st := &stmts[0]; st.Kind {
+	case effects.Prepare:
+		s.definedBySQL(st.Name)
+	case effects.DiscardAll:
+	default:
+		s.restoreStartup(st)
+	}
+}
+
+// executed acts on the success of the next of a message's statements.
+func (s *Session) executed(e *expect) {
+	if len(e.fx) == 0 {
+		return
+	}
+	w, st := s.w, &e.fx[0]
+	if s.noteMade(e, st); st.SetsSure && st.Kind != effects.Prepare {
+		s.proveSets(e, st)
+	}
+	s.completeSetsBefore(len(e.fx) - 1)
+	if len(e.fx) > 1 {
+		e.fx = e.fx[1:]
+	}
+	if s.flagsOf(st)&effects.Opaque != 0 {
+		w.opaque = true
+	}
+	w.holdings.copies.noteSuccess(st, w.savepoint)
+	switch st.Kind {
+	case effects.Savepoint:
+		w.follow(st)
+	case effects.Release, effects.RollbackTo:
+		found := w.follow(st)
+		if s.followSavepoint(st, int(e.changes)); st.Kind == effects.RollbackTo {
+			w.holdings.copies.noteRollbackTo(w.savepoint, found)
+		}
+	case effects.DiscardAll:
+		s.discardAll()
+	case effects.DiscardSequences:
+		s.forgetSequences()
+		w.delta.Advanced, w.forgotDraws = nil, true
+	}
+}
+
+// discarded is what a session had before a DISCARD ALL.
+type discarded struct {
+	settings  session.Settings
+	sequences session.Sequences
+	listened  bool
+}
+
+// undoDiscard is for an attempt that is thrown away, whose client may be told that nothing took effect.
+func (s *Session) undoDiscard() {
+	if d := s.w.discarded; d != nil {
+		if s.settings, s.sequences, s.eager = d.settings, d.sequences, (eagerSettings{}); d.listened {
+			s.doom = errHoldingLost(session.Channels)
+		}
+	}
+}
+
+// discardAll follows a DISCARD ALL, which commits at once.
+func (s *Session) discardAll() {
+	w, b := s.w, s.backend
+	if w.discarded == nil {
+		w.discarded = &discarded{s.settings, s.sequences, s.listening != nil}
+	}
+	s.statements.DropNamed()
+	if s.stopListening(); s.cursors != nil {
+		s.cursors.now = nil
+	}
+	s.resetTo(s.startup.Clone())
+	s.forgetSequences()
+	b.forgetEverything()
+	w.delta.Truncate(0)
+	w.resync = s.startup.Len() > 0
+}

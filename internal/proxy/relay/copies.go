@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// A commit can survive a failover before any hub has had its notifications. So where the proxy knows them all,
+// the transaction writes a copy to the WAL, which the new primary's agent gives to the hubs that have missed it.
+
+// mostCopied is the bytes of one transaction's.
+const mostCopied = 8 << 10
+
+// copies is the notifications of a transaction.
+type copies struct {
+	expected, known int        // statements that notify by their own text
+	unfinished      int        // executions of them that have been sent and have not succeeded
+	within          *savepoint // the innermost under which the latest has succeeded
+	doubted         bool       // some may have been undone
+	messages        []byte     // as a listener gets them
+}
+
+func (c *copies) note(st *effects.Statement) {
+	if st.Needs&effects.Notifies != 0 {
+		c.expected++
+	}
+}
+
+// noteRun follows a statement that is being executed.
+func (c *copies) noteRun(st *effects.Statement) {
+	if st.Needs&effects.Notifies != 0 {
+		c.unfinished++
+	}
+}
+
+// noteSuccess follows a statement that has succeeded under that savepoint.
+func (c *copies) noteSuccess(st *effects.Statement, within *savepoint) {
+	if st.Needs&effects.Notifies != 0 {
+		c.unfinished, c.within = c.unfinished-1, within
+	}
+}
+
+// noteRollbackTo follows one that has succeeded. It undoes no notification if its savepoint is known to be younger than all.
+func (c *copies) noteRollbackTo(to *savepoint, found bool) {
+	younger := found && to.name != anySavepoints && c.unfinished == 0
+	for older := c.within; younger && older != nil; older = older.outer {
+		younger = older != to
+	}
+	c.doubted = c.doubted || !younger && c.expected+c.known > 0
+}
+
+// copyNotification follows the first execution of a statement that notifies. types are those that its parameters were given.
+func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, types []uint32, lexing effects.Lexing) {
+	const oidVarchar = 1043
+	c := &s.w.holdings.copies
+	channel, payload, known := st.Notification(text, lexing, func(digits string) (string, bool) {
+		param, _ := strconv.Atoi(digits)
+		if len(bind) == 0 || param < 1 || param <= len(types) && !slices.Contains([]uint32{0, oidText, oidVarchar}, types[param-1]) {
+			return "", false
+		}
+		value, _ := boundValue(bind, param)
+		return string(value), true
+	})
+	if !known || len(c.messages)+len(payload) > mostCopied || !effects.IsASCII(payload) && (lexing.Encoding != "UTF8" || s.told.Lexing.Encoding != "UTF8" || s.reported() != s.told) {
+		return
+	}
+	msg := binary.BigEndian.AppendUint32(wire.Begin(nil, wire.NotificationResponse), s.key.PID)
+	msg = wire.End(wire.AppendString(wire.AppendString(msg, channel), payload), 0)
+	c.known++
+	for earlier := range wire.Messages(c.messages) {
+		if bytes.Equal(earlier, msg) { // the server drops repeats
+			return
+		}
+	}
+	c.messages = append(c.messages, msg...)
+}
+
+// copiesRecord returns nil unless the copies are all of the transaction's notifications.
+func (s *Session) copiesRecord() []byte {
+	l := &s.w.holdings
+	if c := &l.copies; c.known > 0 && c.known == c.expected && !c.doubted && l.unsure&control.NoNotification == 0 {
+		database := s.class.db.name
+		return fmt.Appendf(nil, "%x %x %x", c.messages, database, s.r.cfg.AuthorKey.Seal(database, c.messages))
+	}
+	return nil
+}

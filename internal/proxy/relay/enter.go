@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"cmp"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// enter does all that must precede sending statements to the backend: it waits
+// for a primary, gets a backend, and gives it the session's state. bind is the
+// Bind message, if they come with one. If it returns false, the session is
+// parked or the request has failed.
+func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
+	r, w := s.r, s.w
+	if w.lost != nil {
+		s.raise(w.lost)
+		return false
+	}
+	if w.dead() {
+		w.surveyed, w.read, w.short = true, false, false
+	}
+	if s.doom != nil {
+		s.fail(s.doom)
+		return false
+	}
+	if q != nil && q != w.query {
+		w.query = q
+		s.countAgainstTables(q)
+	}
+	if !s.checkedBefore(stmts) || !s.judged(q, stmts) {
+		return false
+	}
+	if s.lacksLocks() || s.yieldsToReplays(stmts) {
+		s.waitAtGate()
+		return false
+	}
+	if len(stmts) > 0 && s.stoppedByCancel() {
+		return false
+	}
+	if s.backend == nil {
+		s.route()
+		return false
+	}
+	if s.hasOverlongName(stmts, bind) {
+		s.refuse(errLimit("the length of a setting's name in bytes", longestSettingName))
+		return false
+	}
+	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
+	if !s.primaryShowsBlockEnough() || !s.settlesDoubts(stmts, bind) {
+		return false
+	}
+	s.noteReads(stmts, bind)
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(s.checkCompiled(stmts)) || !s.take(s.checkRoom()) {
+		return false
+	}
+	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
+		return false
+	}
+	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts, bind) {
+		return false
+	}
+	if s.askRound(); !w.journal.Verifying() {
+		w.due = 0
+	}
+	if !w.started {
+		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
+		w.queued = r.now - w.since
+		if s.sendAtCheckout(stmts, bind); w.status == wire.Failed {
+			s.failBlock()
+			return false
+		}
+		if w.ran && w.snapshot && !w.onlyReads {
+			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
+			return false
+		}
+	} else if s.backend.plans.admit(s, stmts, bind) {
+		s.runAheadOf(stmts, s.discardPlans)
+	}
+	if !s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind)) {
+		return false
+	}
+	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {
+		w.heldAbove = w.sentAbove
+	}
+	if w.status != wire.Failed {
+		w.queried = w.queried || anyQuery(stmts)
+		s.sendBeforeStatements(stmts, bind)
+	}
+	return true
+}
+
+// checkRoom waits for a backend that is not taking what it is sent, or that a cancel is on its way to.
+func (s *Session) checkRoom() step {
+	if b := s.backend; b.link.Buffered() > highWater || b.cancels > 0 {
+		return waitUntil(forRoom)
+	}
+	return step{}
+}
+
+// admitted reports whether the session may use the server now, and else parks it.
+func (s *Session) admitted(needsCatalog bool) bool {
+	r, w, db := s.r, s.w, s.class.db
+	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && !s.awaitsNextPulse() || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
+		return true
+	}
+	s.waitAtGate()
+	return false
+}
+
+func (s *Session) waitAtGate() {
+	r, w := s.r, s.w
+	if !w.started && s.pin == 0 {
+		s.release()
+	}
+	if w.due == 0 {
+		w.due = r.now + s.holdLeft()
+	} else if r.now >= w.due && !r.serving() { // its time has gone in another wait
+		s.timedOut()
+		return
+	}
+	r.gated = append(r.gated, s.park(forPrimary))
+}
+
+// checkTerms holds statements to the terms on which the attempt was started, which a change of the catalog can break.
+func (s *Session) checkTerms(stmts []effects.Statement) step {
+	w := s.w
+	for i := range stmts {
+		switch st := &stmts[i]; {
+		case w.read && !provenRead(st):
+			return step{kind: restartAsWrite}
+		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
+			return step{kind: restartUnstacked}
+		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
+			return giveUpWith(errEffectUnknown) // the live catalog shows that the first run was no mere read
+		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
+			return waitUntil(forPin)
+		}
+	}
+	return step{}
+}
+
+// cannotBeUndone reports whether statements may commit or act outside the transaction, so that no row may be half passed on meanwhile.
+func (s *Session) cannotBeUndone(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if s.flagsOf(&stmts[i])&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"holdfast/internal/proxy/pool"
+)
+
+// carryLimit is how long a backend is kept for a standby that the new primary
+// has not listed. One that follows is listed within about two heartbeats.
+const carryLimit = time.Second
+
+// changeOver gives up the backends and the plans that came from the old
+// primary's history, and gets ready for the sessions that have been waiting.
+func (r *Relay) changeOver() {
+	r.sched.NewEpoch(r.view.Primary)
+	for _, b := range snapshot(r.backends) {
+		if !b.carry() {
+			b.life.awaited = len(b.users) == 1 && b.users[0].locks != nil
+			if b.lose(nil); b.life.awaited && !slices.ContainsFunc(r.claims, func(c *lockClaim) bool { return c.from == b }) {
+				b.abort()
+			}
+		}
+	}
+	for _, s := range snapshot(r.active) {
+		if s.w == nil {
+			continue
+		}
+		s.w.solo = false // the replicas that were late for it were waiting for a dead primary
+		switch s.w.wait {
+		case forSafe:
+			s.outlivedEpoch()
+		case forBackend, forFresh:
+			s.wake()
+		case forVerdict:
+			if !s.w.needsVerdict() && !s.judgesInherited() {
+				s.decide(nil)
+			}
+		}
+	}
+	r.claimCarried()
+	for _, s := range r.active {
+		if (s.w.wait == forPrimary || s.w.wait == forVerdict) && !r.holding(s.class.db) {
+			r.sched.Expect(s.class.Class) // the server has little else to do while its epoch opens
+			r.expectCatalog(s.class.db)
+		}
+	}
+}
+
+// carry keeps a backend of a standby for the new epoch, and reports
+// whether it is one. Nothing is sent to it until its node is the primary or is
+// listed as a replica. A server is stopped before it is rewound or replaced, so
+// a connection that still answers then is as good as one opened then.
+func (b *Backend) carry() bool {
+	r := b.r
+	if node, _ := r.node(b.id.Node); !b.replica || node.SQLAddr != b.addr || b.State < pool.Carried || !b.vacate() {
+		return false
+	}
+	b.enter(pool.Carried)
+	b.id.Epoch, b.replica = r.view.Epoch, b.id.Node != r.view.Primary
+	b.checks.Invalidate(0, b.class.db.refreshes.Next()) // it has not heard of a change that the failover lost, but the analyses have
+	return true
+}
+
+// vacate has the reads on a standby's backend start over, and reports whether it is left fit for others.
+// Most are only waiting for the old primary's word. What it still says to them is dropped.
+func (b *Backend) vacate() bool {
+	users := snapshot(b.users)
+	if b.queue.len() > 0 && b.id.Node != b.r.view.Primary {
+		return false // its node may be ahead of the fork
+	}
+	if b.tainted || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
+		return s.w == nil || !s.w.started || !s.w.read || !s.w.drain || s.w.open || s.pin != 0
+	}) {
+		return false
+	}
+	for _, s := range users {
+		s.abandon()
+	}
+	for _, s := range users {
+		s.interrupted(b, nil)
+	}
+	return b.State < pool.Closing
+}
+
+// claimCarried takes into use the carried backends whose nodes have a place in
+// the epoch. Each must first answer a Sync, which shows that it is alive and
+// has the server say whether it is still a standby; offer checks that.
+func (r *Relay) claimCarried() {
+	for _, b := range r.backendsIn(pool.Carried) {
+		if _, listed := r.frontier.Replayed(b.id.Node); listed || !b.replica {
+			b.enter(pool.Busy)
+			b.sendAlone(syncMessage, expect{role: support})
+		}
+	}
+}
+
+// resume lets in the sessions that have waited for a primary, oldest request
+// first. Those who came while the last lease was still live have waited the
+// longest, but were the last to reach the gate.
+func (r *Relay) resume() {
+	r.servingSince = r.now
+	r.sched.Resume(r.now)
+	r.gated = slices.DeleteFunc(r.gated, func(w waiter) bool { return !w.valid() })
+	slices.SortStableFunc(r.gated, func(a, b waiter) int { return cmp.Compare(a.s.w.began, b.s.w.began) })
+	r.openGate()
+}

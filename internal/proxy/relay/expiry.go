@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
+)
+
+// doomDelay is how long a doomed session may stay idle. A FATAL that comes with
+// the previous reply reaches libpq's users as a notice, and not as an error.
+const doomDelay = 250 * time.Millisecond
+
+var (
+	errIdleTimeout  = newError("57P05", "terminating connection due to idle-session timeout")
+	errIdleInBlock  = newError(codeIdleInBlock, "terminating connection due to idle-in-transaction timeout")
+	errBlockTimeout = newError(codeBlockTimeout, "terminating connection due to transaction timeout")
+)
+
+// expiry is the end of a session, unless it has work before then.
+type expiry struct {
+	at    time.Duration
+	cause *wire.Error
+}
+
+// becameIdle runs when the session has nothing to do and is outside a transaction.
+func (s *Session) becameIdle() {
+	if s.serves != nil {
+		return
+	}
+	r := s.r
+	s.notify()
+	if r.movable != nil {
+		r.movable[s] = struct{}{}
+	}
+	switch {
+	case s.midRequest || s.hub != nil:
+	case s.drained():
+		s.end(errShutdown)
+	case s.doom != nil:
+		s.expireIn(doomDelay, s.doom)
+	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:
+		// A new worker leaves a moment to read what came while there was none.
+		s.expireIn(max(s.idleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
+	}
+}
+
+func (s *Session) expireIn(limit time.Duration, cause *wire.Error) {
+	r := s.r
+	r.expiring[s], r.nextExpiry = expiry{r.now + limit, cause}, min(r.nextExpiry, r.now+limit)
+}
+
+// expire ends the sessions whose time is up. With a timeout for the whole server, every idle one has an expiry.
+func (r *Relay) expire() {
+	if r.now < r.nextExpiry {
+		return
+	}
+	r.nextExpiry = r.now + time.Hour
+	for s, e := range r.expiring {
+		if r.now >= e.at {
+			s.end(e.cause)
+		} else {
+			r.nextExpiry = min(r.nextExpiry, e.at)
+		}
+	}
+	// Among very many, one is always about to expire. This keeps the looks to about 1% of the time.
+	r.nextExpiry = max(r.nextExpiry, r.now+time.Duration(len(r.expiring))*2*time.Microsecond)
+}
+
+// outlastsBlock ends a session whose block has passed a limit that no server is
+// keeping, or keeps from a later start, and reports whether it has.
+func (s *Session) outlastsBlock() bool {
+	w, now := s.w, s.r.now
+	passed := func(name string, since time.Duration) bool {
+		limit := s.timeout(name)
+		return limit > 0 && now-since >= limit && !w.delta.Settled(name)
+	}
+	switch {
+	case !w.block || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
+	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)),
+		w.reprieve.until != 0 && now >= w.reprieve.until && !s.midRequest && s.readyAt == w.reprieve.readyAt:
+		s.end(errIdleInBlock)
+	case w.status != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
+		s.end(errBlockTimeout)
+	}
+	return s.closed
+}
+
+// reprieve is the rest of a client's idle time in a block, after its server has ended the backend for that.
+type reprieve struct {
+	until   time.Duration
+	readyAt time.Duration // as in Session, while the client stays idle
+}
+
+// postponesIdleTimeout reports whether the server has counted a long hold of the last reply as the client's idleness.
+// The client then gets that time back, though the transaction has lost its backend.
+func (s *Session) postponesIdleTimeout() bool {
+	w := s.w
+	if w.lastHold < s.r.cfg.Hold/100 {
+		return false
+	}
+	w.reprieve = reprieve{s.r.now + w.lastHold, s.readyAt}
+	return true
+}
+
+// startBlockClock notes the start of a block, which a replay does not move.
+func (s *Session) startBlockClock() {
+	if !s.w.journal.Verifying() {
+		s.w.blockAt = s.r.now
+	}
+}
+
+// idleTimeout is zero for a value that the server would refuse.
+func (s *Session) idleTimeout() time.Duration {
+	value, _ := s.settings.Get(control.IdleSessionTimeout)
+	if limit := parseTimeout(value); limit > 0 && limit <= math.MaxInt32*time.Millisecond {
+		return limit
+	}
+	return 0
+}
+
+// timeout returns the session's value of one of those in control.Outset.Timeouts.
+func (s *Session) timeout(name string) time.Duration {
+	value, has := s.settings.Get(name)
+	if !has {
+		if value, has = s.class.loginValue(name); !has {
+			value = s.class.logins.latest.Timeouts[name]
+		}
+	}
+	return parseTimeout(value)
+}
+
+// parseTimeout reads a setting whose base unit is milliseconds, or returns zero.
+func parseTimeout(value string) time.Duration {
+	if value == "" {
+		return 0
+	}
+	value = strings.TrimSpace(value)
+	if n, err := strconv.ParseInt(value, 0, 32); err == nil {
+		return time.Duration(n) * time.Millisecond
+	}
+	number := strings.TrimRight(value, "dhimnsu")
+	n, _ := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	return time.Duration(n * float64(timeUnits[value[len(number):]])).Round(time.Millisecond)
+}
+
+var timeUnits = map[string]time.Duration{
+	"": time.Millisecond, "us": time.Microsecond, "ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour,
+}

@@ -1,0 +1,387 @@
+package relay
+
+import (
+	"bytes"
+
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+var (
+	noParameters         = []byte{0, 0}
+	describeNoParameters = []byte{wire.ParameterDescription, 0, 0, 0, 6, 0, 0}
+)
+
+// runsLocally reports whether the proxy can prepare, bind and describe a
+// statement by itself: it has no rows, and its Execute is the proxy's to run.
+func runsLocally(st *session.Statement, q *effects.Query) bool {
+	if !bytes.Equal(st.Types, noParameters) || len(q.Statements) > 1 {
+		return false
+	}
+	return len(q.Statements) == 0 || opensBlock(&q.Statements[0]) || endsBlock(&q.Statements[0])
+}
+
+// locally reports whether a message about st can be answered here and now.
+// Behind other messages it is cheaper to let the backend answer.
+func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
+	if len(q.Statements) == 1 && (s.w.admits(q.Statements[0].Kind) || s.w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, noParameters) {
+		return true
+	}
+	return s.w.pending == 0 && runsLocally(st, q) &&
+		(s.w.status != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
+}
+
+// failedOnServer reports whether the client's block has failed as it would have on a connection of its own.
+func (w *work) failedOnServer() bool { return w.status == wire.Failed && w.lost == nil }
+
+func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.ReservedPrefix)) }
+
+// wellFormed refuses a message that is cut short or names something of the proxy's.
+func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
+	switch {
+	case body.Short:
+		s.refuse(errMalformed(body))
+	case reserved(name):
+		s.refuse(errReserved(string(name)))
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *Session) parse(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	name, text := body.String(), body.String()
+	taken := len(name) > 0 && s.statements.Get(name) != nil
+	if !s.wellFormed(&body, name) || len(name) > 0 && !taken && !s.mayDefine() {
+		return
+	}
+	if w.journal.Dropped() && s.statements.Logged() > highWater {
+		// The statements that it has replaced are kept until it has had their replies.
+		if s.caughtUp() && s.mayAnswer() {
+			s.deliver()
+		}
+		return
+	}
+	s.noteParameterTypes(body.Rest)
+	q := s.analyze(text)
+	if q == nil {
+		return
+	}
+	s.notePrepared(q, text, len(msg))
+	draft := session.Statement{Text: text, Types: body.Rest}
+	local := s.locally(&draft, q)
+	if !local && !w.started && s.mayParseLater(len(msg), q) {
+		local, w.routing = true, routing{}
+	}
+	if !local && len(name) == 0 && w.dead() {
+		s.statements.Put("", nil)
+	}
+	if !local && (!s.enter(q, q.Statements, notYetBound) || !s.supply(q.Statements)) {
+		return
+	}
+	if taken {
+		s.refuseDuplicate(name, &draft, local)
+		return
+	}
+	st := s.newStatement(&draft, q, len(name) > 0, !local)
+	w.pos += len(msg)
+	if local {
+		s.statements.Put(string(name), st)
+		s.noteParsing(st)
+		s.answer(wire.ParseComplete)
+		return
+	}
+	if len(name) == 0 {
+		s.statements.Put("", nil) // a Parse that fails drops the old one too
+	}
+	s.prepare(st, client)
+	s.noteColumns(st)
+	s.statements.Put(string(name), st)
+	for queue, i := &s.backend.queue, s.backend.queue.len()-1; queue.at(i).role != client; i-- {
+		queue.at(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
+	}
+	s.askLoadTime(name, st, w.unread())
+	s.noteParsing(st)
+	if len(q.Statements) == 1 && q.Statements[0].Flags&effects.Opaque != 0 {
+		s.caughtUp() // it is most likely a mistake, which must not count as having run
+	}
+}
+
+// refuseDuplicate fails a Parse whose name is taken. The server looks at the text first.
+func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local bool) {
+	e := errDuplicateStatement(string(name))
+	if local {
+		s.refuse(e)
+		return
+	}
+	s.backend.unnamed = nil
+	s.send(draft.AppendParse(nil, ""), support)
+	s.sendRefusal(e)
+}
+
+// mayDefine refuses one statement too many.
+func (s *Session) mayDefine() bool {
+	full := s.statements.Len() >= s.r.cfg.MaxStatements
+	if full {
+		s.refuse(errLimit("the number of prepared statements", s.r.cfg.MaxStatements))
+	}
+	return !full
+}
+
+// lookup returns a statement that a message names, and what it does. It
+// returns nil if the session is parked or the request refused.
+func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
+	st := s.statements.Get(name)
+	if st == nil {
+		s.refuse(errNoStatement(string(name)))
+		return nil, nil
+	}
+	q := s.effectsOf(st)
+	if q == nil {
+		return nil, nil
+	}
+	if st.SQL {
+		q = bodyOf(q)
+	}
+	return st, q
+}
+
+// bodyOf returns the effects of running what a PREPARE command prepared.
+func bodyOf(q *effects.Query) *effects.Query {
+	body := q.Statements[0]
+	body.Kind, body.Name = effects.Plain, ""
+	return &effects.Query{Confirmed: true, Shape: q.Shape, ShapeID: q.ShapeID, Statements: []effects.Statement{body}}
+}
+
+func (s *Session) bind(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	portalName, name := body.String(), body.String()
+	if !s.wellFormed(&body, portalName) {
+		return
+	}
+	st, q := s.lookup(name)
+	if st == nil || s.repeatsLoss(q, q.Statements) {
+		return
+	}
+	values := parameters(msg)
+	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
+	if local && len(q.Statements) == 0 && w.failedOnServer() {
+		s.refuse(errFailedBlock)
+		return
+	}
+	bound := portal{st: st, query: q, local: local}
+	if local {
+		defer s.answer(wire.BindComplete)
+	} else {
+		if !s.typesKeepSettings(st, q.Statements) || !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
+			return
+		}
+		w.executing = st
+		alias, ok := s.present(name, st, q, msg)
+		if ok {
+			bound.plan, ok = s.planBound(st, q.Statements, msg)
+		}
+		if !ok || !s.lendNeeds(q.Statements, msg) {
+			return
+		}
+		if text := s.textToBind(s.guardedBind(bound.plan.Rewritten(), q.Statements), st, q.Statements); text != nil {
+			s.prepareKept(text, st, q.Statements)
+			alias = keptStatement
+		}
+		bound.values = s.noteBound(st, q.Statements, msg)
+		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
+		s.note(q.Statements)
+		s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])
+		s.noteReplayedTypes(st)
+		s.noteSample(q, st, body.Rest)
+		if len(name) == 0 && alias != keptStatement {
+			s.forward(msg)
+		} else {
+			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
+			s.r.scratch = wire.EndBefore(m, len(body.Rest))
+			if e := s.sendAround(s.r.scratch, body.Rest, nil, client); alias == "" {
+				e.name = string(name)
+			}
+		}
+	}
+	w.pos += len(msg)
+	bound.replayed = w.journal.Verifying()
+	if len(q.Statements) == 1 && readsItsBind(&q.Statements[0]) {
+		bound.bind = msg
+	}
+	w.portals.put(portalName, bound)
+}
+
+// parameters returns a reader at the count of a Bind's values.
+func parameters(bind []byte) wire.Reader {
+	body := wire.Body(bind)
+	body.String()
+	body.String()
+	body.Bytes(2 * body.Uint16())
+	return body
+}
+
+func (s *Session) describe(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	kind, name := body.Byte(), body.String()
+	if !s.wellFormed(&body, name) || s.cursors != nil && s.describeCursor(msg, kind, name) {
+		return
+	}
+	if kind == 'S' {
+		s.describeStatement(msg, name)
+	} else if p := w.portals.get(name); p != nil && p.local {
+		if s.caughtUp() {
+			w.pos += len(msg)
+			s.answer(wire.NoData)
+		}
+	} else if (p == nil || p.delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
+		w.pos += len(msg)
+		s.send(msg, client)
+	}
+}
+
+func (s *Session) describeStatement(msg, name []byte) {
+	w := s.w
+	st, q := s.lookup(name)
+	if st == nil {
+		return
+	}
+	if s.notePrepared(q, st.Written(), len(msg)); s.locally(st, q) {
+		w.pos += len(msg)
+		w.out.Add(describeNoParameters)
+		s.answer(wire.NoData)
+	} else if w.failedOnServer() && (st.HasNoRows() || runsLocally(st, q)) { // a backend that lacks it could not prepare it now
+		if s.caughtUp() {
+			w.pos += len(msg)
+			w.out.Add(wire.End(append(wire.Begin(nil, wire.ParameterDescription), st.Types...), 0))
+			s.answer(wire.NoData)
+		}
+	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
+		w.pos += len(msg)
+		if e := s.send(s.r.named(wire.Describe, 'S', alias), client); st.Columns != nil {
+			e.reads, e.st, e.name = firstColumns, st, alias
+		}
+		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
+			e := s.send(s.r.named(wire.Describe, 'S', ""), support)
+			e.reads, e.st = statementShape, st
+		}
+	}
+}
+
+func (s *Session) execute(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	name := body.String()
+	limit := body.Int32()
+	if !s.wellFormed(&body, name) {
+		return
+	}
+	var stmts []effects.Statement
+	var bound portal
+	if p := w.portals.get(name); p != nil {
+		stmts, bound = p.query.Statements, *p
+		if len(stmts) == 0 && p.local {
+			if s.caughtUp() {
+				w.pos += len(msg)
+				s.answer(wire.EmptyQueryResponse)
+			}
+			return
+		}
+		if p.delegated != nil && w.lost == nil {
+			s.executeAgain(msg)
+			return
+		}
+		if p.done {
+			s.refuse(errPortalDone(name))
+			return
+		}
+		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
+		if handled, done := s.cursorCommand(p.query, stmts, false, p, limit); handled {
+			if done {
+				w.pos += len(msg)
+			}
+			return
+		}
+		if handled, done := s.command(p.query, stmts, false); handled {
+			if done {
+				w.pos += len(msg)
+				p.done = !endsBlock(&stmts[0]) // which a replay runs again, without a new Bind
+			}
+			return
+		}
+	} else if s.executeCursor(msg, name, limit) {
+		return
+	}
+	lock := s.lockStepOf(stmts, bound.bind)
+	if lock != nil && lock.calls != nil && bound.sent {
+		lock = nil // the first Execute has made its calls
+	}
+	if lock != nil && !s.mayRunLockStep(lock) {
+		return
+	}
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
+		return
+	}
+	w.pos += len(msg)
+	s.putBackBefore(stmts, false)
+	s.noteRun(stmts, bound.bind)
+	e := s.send(msg, client)
+	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock
+	s.afterExecute(stmts)
+	s.sentLockStep(lock, stmts)
+	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.sent && !bound.st.SQL {
+		s.copyNotification(&stmts[0], bound.st.Written(), bound.bind, bound.st.ParameterTypes(), bound.st.Parsed.Lexing)
+	}
+	s.followIntrospection(stmts)
+	if len(stmts) == 0 {
+		return
+	}
+	s.copyCursor(stmts, w.executing.Text)
+	switch st := &stmts[0]; {
+	case st.Flags&(effects.CopyIn|effects.Unparsed) != 0:
+		s.caughtUp() // the backend takes nothing but data during a COPY
+	case st.Kind == effects.DiscardSequences:
+		s.caughtUp() // its outcome decides which values the next statement is lent
+	case st.Kind == effects.RollbackTo, st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction:
+		s.endSegment()
+	}
+}
+
+func (s *Session) closeObject(msg []byte) {
+	w, body := s.w, wire.Body(msg)
+	kind, name := body.Byte(), body.String()
+	if !s.wellFormed(&body, name) {
+		return
+	}
+	if kind != 'S' && kind != 'P' {
+		s.refuse(newError(codeProtocol, "invalid CLOSE message subtype %d", kind))
+		return
+	}
+	if _, kept := s.cursors.all().Get(string(name)); kept && !s.caughtUp() { // an error would skip this
+		return
+	}
+	// A portal may also be a cursor, which only the backend knows.
+	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != 0 && !w.dead())
+	if remote && !s.enter(nil, nil, nil) {
+		return
+	}
+	w.pos += len(msg)
+	switch {
+	case remote && kind == 'P':
+		s.send(msg, client)
+	case remote:
+		s.sendClose('S', noStatement, client)
+	}
+	if kind == 'S' {
+		s.statements.Put(string(name), nil)
+	} else {
+		if w.portals.remove(name); s.cursors != nil {
+			s.cursors.now = s.cursors.now.Without(string(name))
+		}
+		w.notePortalOver(string(name))
+	}
+	if !remote {
+		s.answer(wire.CloseComplete)
+	}
+}

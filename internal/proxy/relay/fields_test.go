@@ -1,0 +1,182 @@
+package relay
+
+import (
+	"maps"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
+)
+
+// These tests hold the tables of fates to the code.
+
+// declared returns the fates by "type.field".
+func declared(t *testing.T) map[string]fate {
+	all := map[string]fate{}
+	for _, group := range fates {
+		for part := range strings.SplitSeq(group.fields, ";") {
+			owner, names, _ := strings.Cut(strings.TrimSpace(part), ":")
+			for name := range strings.FieldsSeq(names) {
+				if _, twice := all[owner+"."+name]; twice {
+					t.Errorf("%s.%s is declared twice", owner, name)
+				}
+				all[owner+"."+name] = group.fate
+			}
+		}
+		for carrier := range strings.FieldsSeq(group.note) {
+			if _, has := reflect.TypeFor[Inherited]().FieldByName(carrier); !has && group.fate == summedUp {
+				t.Errorf("a checkpoint has no %s", carrier)
+			}
+		}
+	}
+	return all
+}
+
+// opened lets a field that is not exported be read and set.
+func opened(v reflect.Value) reflect.Value {
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
+}
+
+// fieldOf takes a field of Session, or of work or what that embeds.
+func fieldOf(s *Session, field string) reflect.Value {
+	owner, name, _ := strings.Cut(field, ".")
+	if owner == "Session" {
+		return opened(reflect.ValueOf(s).Elem().FieldByName(name))
+	}
+	return opened(reflect.ValueOf(s.w).Elem().FieldByName(name))
+}
+
+func content(v reflect.Value) any {
+	if settings, is := v.Interface().(session.Settings); is {
+		return maps.Collect(settings.All())
+	}
+	return v.Interface()
+}
+
+func TestEveryFieldOfASessionHasAFate(t *testing.T) {
+	all, met := declared(t), map[string]bool{}
+	var walk func(reflect.Type)
+	walk = func(owner reflect.Type) {
+		for i := range owner.NumField() {
+			name, part := owner.Name()+"."+owner.Field(i).Name, owner.Field(i).Type
+			if met[name] {
+				continue
+			}
+			if met[name] = true; part == reflect.TypeFor[*work]() {
+				part = part.Elem()
+			}
+			hasParts := part.Kind() == reflect.Struct && strings.HasPrefix(part.PkgPath(), reflect.TypeFor[Session]().PkgPath())
+			if fate, has := all[name]; !has || hasParts != (fate == byItsParts) {
+				t.Errorf("say in its owner's table of fates what becomes of %s when a worker dies", name)
+			}
+			if hasParts {
+				walk(part)
+			}
+		}
+	}
+	walk(reflect.TypeFor[Session]())
+	for name := range all {
+		if !met[name] {
+			t.Errorf("%s has a fate, and is no field", name)
+		}
+	}
+}
+
+func TestKeptFieldsSurvive(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	w.want("the scene", c.query("set app.tenant = '1'")+c.query("begin"), "")
+	old, e := c.s, &wire.Error{Code: codeSerialization, Cause: string(replay.WorkerDied)}
+	old.startup.Set("app.tenant", "2")
+	old.address, old.unknown, old.doom, old.unheard = "somewhere", []string{"app.tenant"}, e, &Unheard{Shape: "s", Start: []byte("s"), Loss: e}
+	old.midRequest, old.partlyDone = true, true
+	old.w.untold, old.w.failedBefore, old.w.skip, old.w.inherited, old.w.savepoint = true, true, true, true, &savepoint{name: "a"}
+	old.startKeeping()
+	c.checkpoint()
+
+	before := map[string]any{}
+	for name, fate := range declared(t) {
+		if fate != keptAsIs {
+			continue
+		}
+		if before[name] = content(fieldOf(old, name)); fieldOf(old, name).IsZero() {
+			t.Errorf("the scene does not set %s", name)
+		}
+	}
+	w.now += time.Second
+	c.onArrival = func() {
+		for name, want := range before {
+			if got := content(fieldOf(c.s, name)); !reflect.DeepEqual(got, want) {
+				t.Errorf("%s was %+v, and is %+v", name, want, got)
+			}
+			delete(before, name)
+		}
+	}
+	c.inherit()
+	w.want("fields that were not compared", len(before), 0)
+}
+
+func TestWhatCannotBeKeptEndsItsSession(t *testing.T) {
+	for name, fate := range declared(t) {
+		if fate != endsIt {
+			continue
+		}
+		w := newSimulation(t, 1, 2)
+		c := w.newClient().keep()
+		w.want("it may move without "+name, c.s.mayMove(), true)
+		field := fieldOf(c.s, name)
+		if field.Kind() == reflect.Pointer {
+			field.Set(reflect.New(field.Type().Elem()))
+		} else {
+			field.SetUint(1)
+		}
+		w.want("it may move with "+name, c.s.mayMove(), false)
+		c.checkpoint()
+		field.SetZero()
+		c.inherit()
+		w.wait(2 * doomDelay)
+		w.want("it has ended for "+name, c.s.closed, true)
+	}
+}
+
+// fillIn gives each part of a value another content that is not zero.
+func fillIn(v reflect.Value, n *uint8) {
+	*n++
+	switch v = opened(v); {
+	case v.Type() == reflect.TypeFor[time.Time]():
+		v.Set(reflect.ValueOf(time.UnixMicro(int64(*n))))
+	case v.Type() == reflect.TypeFor[*wire.Error]():
+		v.Set(reflect.ValueOf(&wire.Error{Message: string(rune(*n)), Cause: string(replay.WorkerDied)}))
+	case v.Type() == reflect.TypeFor[*savepoint]():
+		v.Set(reflect.ValueOf(&savepoint{string(rune(*n)), &savepoint{name: "outer"}}))
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fillIn(v.Field(i), n)
+		}
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fillIn(v.Index(0), n)
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	default:
+		v.Set(reflect.ValueOf(*n).Convert(v.Type()))
+	}
+}
+
+func TestEveryFieldOfProgressIsEncoded(t *testing.T) {
+	var want, got progress
+	fillIn(reflect.ValueOf(&want).Elem(), new(uint8))
+	want.doubt = control.Doubt{Backend: want.doubt.Backend, Token: want.doubt.Token, From: want.doubt.From} // the rest is for a replay
+	r := checkpoint.NewReader(want.append(nil))
+	if got.read(r); r.Err() != nil || r.More() || !reflect.DeepEqual(got, want) {
+		t.Errorf("wrote\n%+v, and read\n%+v (%v)", want, got, r.Err())
+	}
+}

@@ -1,0 +1,152 @@
+package relay
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// Free text in dynamic SQL can take a lock, make a temporary table, hold a cursor, listen or prepare, and no analysis shows it. So the epilogue
+// asks for all of those. Unless the text is in plain sight they are also asked for behind its statement, in case the backend is lost before then.
+// So are the session's statements. textwatch.go finds a seed and LOAD, and textchannels.go UNLISTEN.
+
+var (
+	sqlAllHoldings   = session.Own(probe.AllHoldings)
+	sqlHoldingsSoFar = session.Own(probe.HoldingsSoFar)
+)
+
+// freeText is what an attempt knows of that.
+type freeText struct {
+	ran     bool
+	unasked bool
+	found   session.Holdings // by the latest answer, whatever took them
+	watch   textWatch
+	mirror  mirror
+}
+
+// sendAhead readies the backend to show what unseen code does there. lasting is as for textWatch.
+func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
+	if s.listening != nil {
+		s.runAheadOf(stmts, func(role role) { t.mirror.sendAhead(s, role) })
+	}
+	t.watch.sendAhead(s, stmts, lasting)
+}
+
+// hidesText reports whether a statement's free text may be more than plain words and constants.
+func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
+	a := s.class.db.analyzer
+	hides := !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
+	for value := range boundValues(bind) {
+		hides = hides || a.CallsIn(value) > 0
+	}
+	return hides
+}
+
+// readyForText comes just ahead of statements.
+func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
+	if s.backend.plans.triggers.mayBeMet(stmts) && !s.class.db.analyzer.Builtin() {
+		s.w.holdings.text.sendAhead(s, stmts, true)
+	}
+	var texts [][]byte
+	fetches := false // from a cursor whose query may have some, or fires triggers that may
+	for i := range stmts {
+		st, own := &stmts[i], [][]byte(nil)
+		if body := s.executes(st); body != nil && body[0].Splices {
+			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
+		}
+		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
+			continue
+		}
+		if c := &s.w.script; c.active && c.msg[0] == wire.Query {
+			own = append(own, s.statementText(c.next+i))
+		} else {
+			own = append(own, s.w.running())
+		}
+		texts = append(texts, own...)
+	}
+	if texts == nil && !fetches {
+		return
+	}
+	s.mirrorNamedIn(slices.AppendSeq(texts, boundValues(bind)))
+	s.watchStatements(stmts...)
+}
+
+// mirrorNamedIn gives the backend those of the session's statements that the texts may deallocate, or prepare again.
+func (s *Session) mirrorNamedIn(texts [][]byte) {
+	for _, text := range texts {
+		if text = bytes.ToLower(text); !bytes.Contains(text, []byte("deallocate")) && !bytes.Contains(text, []byte("prepare")) {
+			continue
+		}
+		words := bytes.FieldsFunc(text, func(r rune) bool { return r <= ' ' || r == ';' || r == '(' || r == '"' || r == '\'' || r == '$' })
+		for name := range s.statements.Named() {
+			if slices.ContainsFunc(words, func(word []byte) bool { return bytes.EqualFold(word, []byte(name)) }) {
+				s.mirror(name)
+			}
+		}
+	}
+}
+
+// watchStatements comes ahead of statements with hidden text, or with none ahead of deferred triggers. It has the
+// session's statements read back behind the text. The backend's must be doubted once that has been sent.
+func (s *Session) watchStatements(stmts ...effects.Statement) {
+	s.w.holdings.text.sendAhead(s, stmts, false)
+	if s.w.exposed == nil { // or an earlier DEALLOCATE ALL would be covered up
+		s.ensure(sqlSentinel, support)
+	}
+	s.w.exposed = s.namedStatements()
+}
+
+func (s *Session) askWhatTextHolds() {
+	t := &s.w.holdings.text
+	if t.unasked && s.class.db.analyzer.ListsLocks() {
+		s.run(sqlHoldingsSoFar, support).reads = holdingsOfText
+	}
+	t.unasked = false
+}
+
+// gotWhatTextHolds takes either answer. The proxy cannot move a channel on which the backend itself listens.
+func (s *Session) gotWhatTextHolds(role role, row *wire.Reader) {
+	w, b := s.w, s.backend
+	if role == epilogue {
+		b.temp.got(*row)
+	}
+	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
+	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
+	if found&session.TemporaryObjects != 0 {
+		b.usedTemp, b.private = true, true // nothing tells what code they lead to
+	}
+	if listens || len(prepared) > 0 {
+		found = session.Unnamed
+	}
+	if w.holdings.text.found = found; role == epilogue {
+		w.holdings.read, w.holdings.found = true, found
+	}
+}
+
+// heardWhatItLeaves reports whether the commit may be sent. One that survives its backend must not be the only word of what the transaction has left.
+func (s *Session) heardWhatItLeaves() bool {
+	w := s.w
+	return w.doubts.unnamed == noSettings || w.read || w.erred || s.caughtUp()
+}
+
+// lostOutOfSight names what the session loses with its backend, of the state that no analysis has shown.
+func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
+	const outlastsRollback = session.AdvisoryLocks | session.Unnamed
+	switch found := w.holdings.text.found; {
+	case found&outlastsRollback != 0, found != 0 && mayHaveCommitted:
+		return errHoldingLost(found)
+	case w.holdings.text.mirror.unread() && mayHaveCommitted:
+		return errHoldingLost(session.Channels)
+	case w.doubts.unsettled != "" && mayHaveCommitted:
+		return errStateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
+	case w.doubts.late && mayHaveCommitted && !w.holdings.read:
+		return errStateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// A statement that computes a setting's name may read any that its backend knows, so sessions with different
+// settings would each need a backend of their own. In the client's text the call is rewritten instead, and is lent
+// the names to give NULL for. With none it does what it did.
+
+var sqlHide = session.Own(probe.Hide, oidText)
+
+// hides reports whether statements get NULL from their Hideable reads for a name that the session lacks.
+// The list is made beforehand, so nothing may make a setting until they have run to their end.
+func (s *Session) hides(stmts []effects.Statement, bind []byte) bool {
+	const unsure = effects.Opaque | effects.OwnTransaction | effects.ReadsSequence | effects.CopyIn
+	if len(stmts) != 1 || stmts[0].Needs != effects.ComputedNames {
+		return false
+	}
+	st := &stmts[0]
+	switch c := &s.w.script; {
+	case st.Kind != effects.Plain || st.IsCursor || st.Flags&unsure != 0 || len(st.Sets) > 0 || st.SetsAny || st.Fetches || s.unseen(st):
+		return false
+	case c.active:
+		return c.unfinished() && st == &c.query.Statements[c.next] // and not what an EXECUTE runs
+	}
+	return bind != nil && (len(bind) == 0 || s.runsToItsEnd(bind) && s.isRewritten(bind))
+}
+
+// isRewritten reports whether a Bind's statement reads the list. One that was prepared under another catalog, or by an older release, may not.
+func (s *Session) isRewritten(bind []byte) bool {
+	body := wire.Body(bind)
+	body.String()
+	st := s.statements.Get(body.String())
+	return st != nil && st.Source != nil && bytes.Contains(st.Text, []byte(probe.HiddenSetting))
+}
+
+// runsToItsEnd reports whether the portal of the Bind at the cursor is executed next, and is then done with.
+func (s *Session) runsToItsEnd(bind []byte) bool {
+	head, executed := wire.Body(bind), false
+	portal := head.String()
+	for msg := range wire.Messages(s.w.unread()[len(bind):]) {
+		switch body := wire.Body(msg); {
+		case msg[0] == wire.Describe, msg[0] == wire.Close:
+		case executed:
+			return msg[0] == wire.Sync && !s.w.block
+		case msg[0] != wire.Execute || !slices.Equal(body.String(), portal):
+			return false
+		case body.Int32() == 0:
+			return true
+		default:
+			executed = true
+		}
+	}
+	return false
+}
+
+// mayHide reports whether the list can hold a name.
+func (s *Session) mayHide(name string) bool {
+	return name != anyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.analyzer.MayHide(name)
+}
+
+// lendHidden comes ahead of statements that have been rewritten to read the list.
+func (s *Session) lendHidden(stmts []effects.Statement, bind []byte) {
+	var names []string
+	if s.hides(stmts, bind) && !s.backendKnowsBest() {
+		for name := range s.backend.defined {
+			if s.lacks(name) && s.mayHide(name) && s.reads(&stmts[0], name, bind) {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names) // so that a run can be repeated
+	}
+	if s.w.hiding = s.w.hiding || names != nil; s.w.hiding { // a list lasts as long as the transaction
+		s.run(sqlHide, support, append([]byte{}, strings.Join(names, ",")...))
+	}
+}

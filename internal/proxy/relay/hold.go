@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/shared/control"
+)
+
+// A replica shows a commit as soon as it has it, and so does the primary while the frontier says
+// Hold. A failover could lose that commit, so their output rests on a route.Claim, and the outbox
+// keeps it until that is proven. A transaction whose backend or epoch ends first is recovered
+// as if those replies had never come.
+
+// quarantine is an attempt's wait for such a proof.
+type quarantine struct {
+	heldAt       time.Duration // since when the client has waited; zero if it does not
+	holdFor      time.Duration // what was left of its limit then
+	lastHold     time.Duration // how long its latest output was held
+	waitedBefore bool          // it had had a long wait by then
+	vouchedBy    control.Round // the one that was asked for with its latest request
+	owesRound    bool          // none was; see askRound
+	released     *Backend      // on which it finished, if it has
+}
+
+// heard notes that output for the client has come from the session's backend.
+func (s *Session) heard() {
+	w, frontier := s.w, &s.r.frontier
+	if w.lastHold = 0; !w.replica {
+		s.sawPrimary()
+	}
+	if w.replica || w.owesRound || frontier.Holds(s.r.now) {
+		w.out.Doubt(frontier.LazyTicket())
+	}
+}
+
+// mayAnswer reports whether a session that has had all its replies may give them
+// to its client. If not, the current step will run again when it may.
+func (s *Session) mayAnswer() bool {
+	w := s.w
+	if s.sendAtRequestEnd() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
+		return false
+	}
+	if w.out.Unproven() {
+		s.awaitProof()
+		return false
+	}
+	if w.executed && !w.replica {
+		s.r.traffic.Inside++
+	}
+	return true
+}
+
+// awaitProof stops a session that has had all its replies until they are proven.
+func (s *Session) awaitProof() {
+	s.park(forSafe)
+	s.askProof()
+}
+
+// heldReply is a session that waits for a claim.
+type heldReply struct {
+	s      *Session
+	ticket route.Ticket
+}
+
+func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket == h.ticket }
+
+// askProof has releaseProven called once all that the session has heard by now may be proven.
+func (s *Session) askProof() {
+	r, w := s.r, s.w
+	if s.askOwedRound(); w.heldAt == 0 {
+		w.heldAt, w.holdFor = r.now, s.holdLeft()
+		if w.waitedBefore = s.waitedSoFar() >= r.longWait(); !w.replica {
+			r.counters.Held++
+		}
+	}
+	if w.replica && !s.awaitsProbe() {
+		r.frontier.ReadTicket()
+	}
+	if claim := &w.out.Claim; claim.Ticket != r.frontier.LazyTicket() {
+		claim.Ticket, claim.Replica = r.frontier.LazyTicket(), w.replica
+		r.unsafe = append(r.unsafe, heldReply{s, claim.Ticket})
+		r.unsafeFrom.note(s)
+	}
+}
+
+// releaseSafe gives the clients all the replies that are proven by now.
+func (r *Relay) releaseSafe() {
+	r.releaseNotifications()
+	for i := 0; i < len(r.unsafe); i++ {
+		if held := r.unsafe[i]; held.valid() {
+			held.s.releaseProven()
+		}
+	}
+	r.unsafe = slices.DeleteFunc(r.unsafe, func(h heldReply) bool { return !h.valid() })
+	r.unsafeFrom = sources{}
+	for _, held := range r.unsafe {
+		r.unsafeFrom.note(held.s)
+	}
+}
+
+// releaseProven lets the session go on if its claim is proven.
+func (s *Session) releaseProven() {
+	w, b := s.w, s.backend
+	if w.replica && !s.checkFresh() || w.heldFor > s.r.seals.sealed || s.awaitsRound() {
+		return
+	}
+	shown, proven := w.out.Prove(&s.r.frontier)
+	if !proven {
+		return
+	}
+	if w.heldAt != 0 {
+		w.lastHold = s.r.now - w.heldAt
+	}
+	if w.heldAt = 0; w.replica {
+		s.sawUpTo(shown)
+	} else {
+		s.sawPrimary() // it may not have been flushed when it came
+	}
+	if s.weighCommit(); w.released != nil {
+		s.conclude()
+		return
+	}
+	if w.out.Offered() && !s.give() {
+		return
+	}
+	if w.pending == 0 || s.client.Buffered() <= highWater {
+		b.resume()
+	}
+	if w.wait == forSafe {
+		s.wake()
+	}
+}
+
+// outlivedEpoch recovers a session whose held replies can no longer be proven.
+func (s *Session) outlivedEpoch() {
+	if b := s.w.released; b != nil && !s.w.replica {
+		s.interrupted(b, nil)
+	} else {
+		s.rerun()
+	}
+}
+
+// proofDue is when a client that waits for the quorum must be refused.
+func (s *Session) proofDue() time.Duration { return s.heldSince() + s.w.holdFor }
+
+// heldSince is when a hold's time began to run. Like a commit on the server, a reply waits for
+// as long as the quorum makes progress, unless the proxy had already kept its request waiting.
+func (s *Session) heldSince() time.Duration {
+	if w := s.w; w.waitedBefore {
+		return w.heldAt
+	}
+	return max(s.w.heldAt, s.r.frontier.Advanced())
+}
+
+// sources says where the replies came from that have been held since the last answer.
+type sources struct {
+	replica, primary bool
+	open             bool // a transaction on the primary, which keeps its backend meanwhile
+}
+
+func (from *sources) note(s *Session) {
+	from.replica, from.primary = from.replica || s.w.replica, from.primary || !s.w.replica
+	from.open = from.open || !s.w.replica && s.backend != nil
+}
+
+// awaitsSafe reports whether any reply of a replica is held.
+func (r *Relay) awaitsSafe() bool {
+	return r.unsafeFrom.replica && slices.ContainsFunc(r.unsafe, heldReply.valid)
+}

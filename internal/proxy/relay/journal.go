@@ -1,0 +1,78 @@
+package relay
+
+import "holdfast/internal/proxy/replay"
+
+// keepJournal starts the journal afresh between transactions, and within one
+// holds it to its caps.
+func (s *Session) keepJournal() {
+	w := s.w
+	s.charge()
+	w.forgetLateCancel()
+	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
+	if w.noteIfOwedNothing(); between || dropped {
+		read := w.pos
+		if !between && w.awaited.reaches(read) {
+			read = w.awaited.pos
+		}
+		w.journal.Trim(read)
+		w.pos, w.answeredTo, w.awaited.pos = w.pos-read, w.answeredTo-read, w.awaited.pos-read
+	}
+	if between {
+		s.settleCursors()
+		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
+	}
+	if between || dropped && w.pending == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
+		s.saveStatements()
+		s.statements.Forget()
+		w.out.Told = 0
+	}
+}
+
+// refersToInput reports whether input that has been read may be read again. A text is kept once it has been judged, even if no backend got it.
+func (w *work) refersToInput() bool {
+	return w.script.active || w.started || len(w.relied) > 0
+}
+
+// charge drops a journal that has passed a cap, unless the attempt is sure to need it.
+func (s *Session) charge() {
+	const statementCost = 128
+	r, w := s.r, s.w
+	if !w.started || w.journal.Dropped() {
+		return
+	}
+	kept := w.pos + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
+	if size := w.values.Size(); size > 0 && (w.journal.Charge(kept+size, &r.journals, r.journalCaps()) || w.journal.Verifying()) {
+		return
+	} else if size > 0 {
+		w.values.Forget() // its client may have seen none of them
+	}
+	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.limited() || w.joinable > 0 && w.replica {
+		return
+	}
+	if w.read && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
+		return // it may have to run again with no fault
+	}
+	w.journal.Drop(&r.journals)
+	w.values.Forget()
+	w.checkpoint = cursor{}
+	r.counters.JournalOverflows++
+	s.listUnreplayable(replay.JournalFull)
+}
+
+// endJournal forgets a transaction that is over.
+func (s *Session) endJournal() {
+	w := s.w
+	s.stopCounting() // if it keeps its backend, that now counts as a pin
+	w.journal.End(&s.r.journals)
+	w.out.End()
+
+	if w.values.Differs() {
+		s.seqHome = nil // so that the backend's are cleared before it uses any
+	}
+	s.foreseeChanges()
+	s.keepMade()
+	s.keepLocks()
+	s.noteHabits(w.delta.Made, true)
+	w.waits.endTransaction(s.r.cfg.Hold / 100)
+	w.txn, w.attempt = txn{}, attempt{}
+}

@@ -1,0 +1,150 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
+// The proxy answers some requests itself, and a hub's backend is another connection. So a holder's request ends with a sign of life
+// from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
+
+var errMissedNotifications = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
+
+// newsRounds is a hub's round trips.
+type newsRounds struct {
+	round            *channel // stands for the one that is under way
+	begun, delivered uint64   // the number of the latest, and of the latest whose notifications the listeners have
+	behind           []waiter
+}
+
+// mayEndRequest reports whether a ReadyForQuery would be true. If not, the session has ended, or the current step will run again.
+func (s *Session) mayEndRequest() bool {
+	w := s.w
+	switch {
+	case w.journal.Verifying():
+		return true
+	case w.requestFailed():
+	case s.doom != nil && s.successWouldMislead():
+		s.end(s.doom)
+		return false
+	case !s.heardFromLocks():
+		return false
+	}
+	return w.block || s.hasNews()
+}
+
+// requestFailed reports whether the client's present request has had an error.
+func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
+
+// successWouldMislead is for a session that was doomed within its request. One that has committed is told so first, since any error would put that in doubt.
+func (s *Session) successWouldMislead() bool {
+	return !s.partlyDone && (s.bereft || slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause)))
+}
+
+// inheritLoss is for a session that comes from a dead worker. Its doom, if it has one, does not show whether it listened.
+func inheritLoss(s *Session, doom *wire.Error) { s.bereft = doom != nil }
+
+// hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
+func (s *Session) hasNews() bool {
+	l := s.listening
+	if l == nil {
+		return true
+	}
+	h := l.hub
+	if l.awaitsRound == 0 {
+		l.awaitsRound = h.begun + 1
+	}
+	if h.delivered >= l.awaitsRound || l.excused {
+		l.awaitsRound, l.excused = 0, false
+		return true
+	}
+	h.behind, s.r.hubNews = append(h.behind, s.park(forNews)), true
+	return false
+}
+
+// droppedEarlyNews comes before a commit, from which a session's first LISTEN counts. One that was listening already gets
+// what has come on its new channels too, as it does from a server. If it returns false, the current step will run again.
+func (s *Session) droppedEarlyNews() bool {
+	l, w := s.listening, s.w
+	if l == nil || len(l.kept) > 0 || !w.delta.Any(session.Listened) {
+		return true
+	}
+	if w.executed && !s.caughtUp() || !s.hasNews() {
+		return false
+	}
+	l.queue = nil
+	return true
+}
+
+// stillListens comes before a commit, which would be acknowledged although notifications are lost. So if some may
+// have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
+func (s *Session) stillListens() bool {
+	l, w := s.listening, s.w
+	if !s.bereft && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
+		return true
+	}
+	if w.executed && !s.caughtUp() {
+		return false
+	}
+	if s.bereft {
+		s.fail(s.doom)
+		return false
+	}
+	return s.hasNews()
+}
+
+// listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
+func (s *Session) listenerOnlyRead() bool {
+	return (s.listening != nil || s.bereft) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
+}
+
+// fetchNews begins a round trip for those who are waiting, unless one is under way.
+func (h *hub) fetchNews() {
+	if h.round != nil || h.gap != nil {
+		return
+	}
+	if h.behind = slices.DeleteFunc(h.behind, func(w waiter) bool { return !w.valid() }); len(h.behind) > 0 {
+		h.begun++
+		h.round = &channel{name: probe.SenderChannel}
+		h.ask("LISTEN", h.round, h.round)
+	}
+}
+
+// answeredRound takes its ReadyForQuery, which must not overtake the notifications that are held.
+func (h *hub) answeredRound() {
+	b := h.session.backend
+	if b == nil || h.gap != nil || !h.round.live {
+		h.round = nil // another will follow
+		return
+	}
+	b.afterNotifications(func() {
+		h.round, h.delivered, h.r.hubNews = nil, h.begun, true
+		wakeAll(&h.behind)
+	})
+}
+
+// checkNews limits the wait. A request that has failed goes on without its notifications, and so does a
+// commit, which may hold up the hub. Any other has had its effect, so the only true error for it is the session's end.
+func (s *Session) checkNews(elapsed time.Duration) {
+	r, w, l := s.r, s.w, s.listening
+	if l == nil || l.awaitsRound == 0 {
+		s.checkSignOfLife(elapsed)
+		return
+	}
+	waited := r.now - w.since
+	overdue := waited >= r.holdLimit() || !r.serving() && s.noteWait(elapsed) >= r.holdLimit() && waited >= r.cfg.Hold/40
+	switch {
+	case w.requestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
+		l.excused = true
+		s.wake()
+	case overdue:
+		s.missNotifications()
+		s.wake()
+	}
+}

@@ -1,0 +1,136 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// note adds what statements that are being bound or sent can do to the attempt.
+func (s *Session) note(stmts []effects.Statement) {
+	w := s.w
+	w.executed = true
+	s.noteUse()
+	if c := &w.script; c.active && c.msg[0] == wire.Query {
+		s.noteSample(c.query, nil, nil)
+	}
+	s.noteBlockReads(stmts)
+	for i := range stmts {
+		st := &stmts[i]
+		flags := st.Flags
+		w.used = w.used || !st.IsFetch
+		switch {
+		case w.skips(st):
+			s.noteParseDraws(stmts[i : i+1]) // as a PREPARE may
+			continue
+		case st.Kind == effects.DiscardAll:
+			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
+		case w.distrust:
+			flags |= effects.Writes
+		}
+		if w.flags&effects.Schema != 0 || st.Validates {
+			s.backend.private = true // the catalog does not show what it may have left there
+		}
+		if s.noteSoil(st); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
+			flags |= s.class.db.analyzer.WithinReach()
+		}
+		if st.Splices {
+			flags |= effects.Outside
+		}
+		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
+		s.noteSequences(st)
+		w.holdings.note(st, s.escapesAnalysis(st))
+		if w.made.add(st); flags&effects.Writes != 0 {
+			w.mayHaveXID()
+		}
+		w.made.anything = w.made.anything || flags&effects.Defines == effects.Defines
+		if w.flags |= flags; flags&effects.Opaque != 0 {
+			s.backend.doubtStatements()
+		}
+		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
+		if flags&effects.OwnTransaction != 0 && !w.inBlock() || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
+			risk.Reach = replay.Itself
+		} else if flags&effects.Outside != 0 {
+			risk.Reach = replay.Outside
+		}
+		w.commit.Run(risk)
+		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
+		w.noteDeferred(st)
+		s.noteBasis(st)
+	}
+	if cause := w.basis.Bar(w.asRun()); cause != "" {
+		s.listUnreplayable(cause)
+	}
+}
+
+// unseen reports whether a statement may use objects that its analysis knows nothing of.
+// After DDL, and beside temporary objects, any name may mean one.
+func (s *Session) unseen(st *effects.Statement) bool {
+	redefined := s.w.flags&effects.Schema != 0 || s.w.made.anything || s.pin&session.TemporaryObjects != 0
+	return st.Unseen || redefined && (takesSnapshot(st) || st.Flags&effects.Writes != 0)
+}
+
+// noteRun adds what statements that are being executed do to the session. A portal
+// can be executed long after its Bind, or never, and the order of these changes matters.
+func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
+	s.noteSteering(stmts, bind, true)
+	s.noteFirstSets(stmts, bind)
+	s.noteRan(stmts, bind)
+}
+
+// noteRan is the part of that which also does for statements that have run.
+func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
+	w := s.w
+	for i := range stmts {
+		st := &stmts[i]
+		w.holdings.copies.noteRun(st)
+		if w.noteSent(st, s.flagsOf(st)); w.skips(st) {
+			continue
+		}
+		if body := s.executes(st); body != nil {
+			s.note(body)
+			s.noteRan(body, nil)
+		}
+		w.snapshotTaken = w.snapshotTaken || takesSnapshot(st)
+		s.noteSettings(st, bind)
+		s.noteLateSets(st)
+		s.needCheck(st)
+		s.noteDraws(st)
+		w.noteSchemaAsked(st)
+		if !w.made.takesPlainly(st) {
+			s.noteDependency(st)
+		}
+		if st.SetsAny {
+			s.noteComputedNames(st)
+		}
+		s.noteComputedReads(st)
+		s.noteUnnamed(st, bind)
+	}
+}
+
+// skips reports whether sending a statement runs nothing: a PREPARE's body waits,
+// and in a failed block it is refused, or it is ROLLBACK TO.
+func (w *work) skips(st *effects.Statement) bool {
+	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
+}
+
+// isBare reports whether a statement evaluates nothing of its own, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
+func isBare(st *effects.Statement) bool {
+	return st.IsLock || st.IsSet || st.IsNotify || st.IsCheckpoint || st.Shows
+}
+
+// precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
+func precedesSnapshot(st *effects.Statement) bool {
+	return st.IsLock || st.Isolation != effects.DefaultIsolation ||
+		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(characteristics[:], set.Name) })
+}
+
+// takesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.
+func takesSnapshot(st *effects.Statement) bool {
+	mayBeSet := (len(st.Sets) > 0 || st.Flags&effects.ResetsAll != 0) && !st.RunsCode
+	return (st.Kind == effects.Plain || st.Kind == effects.Execute) && st.Flags&(effects.NeedsBlock|effects.Unparsed) == 0 &&
+		!st.Shows && !st.IsNotify && !st.IsCheckpoint && !mayBeSet
+}

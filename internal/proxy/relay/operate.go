@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// Pause holds new transactions in a database, or with "" in all, until Resume.
+// Those that are running go on; Busy counts them. It does nothing, and says so, while pauses are barred.
+func (r *Relay) Pause(database string) bool {
+	if !r.pausesBarred {
+		r.paused[database] = true
+	}
+	return !r.pausesBarred
+}
+
+// holdsUpPause reports whether the session has advisory locks, for which a statement that the pause waits for may be waiting.
+// It then goes on, or it could never free them. Once nothing is running, nothing starts.
+func (s *Session) holdsUpPause() bool {
+	r, db := s.r, s.class.db
+	return s.pin&session.AdvisoryLocks != 0 && r.isPaused(db) && !r.view.Draining && !r.awaitsFence(db) && slices.ContainsFunc(r.backends, func(b *Backend) bool {
+		other := b.served()
+		if other == nil || other.w == nil || other.class.db != db {
+			return false
+		}
+		w, long := other.w, r.longWait()
+		if other.pin&session.AdvisoryLocks != 0 {
+			long = r.cfg.Hold / 2 // or holders that take turns at a lock would let each other go on for ever
+		}
+		return other.busy() && w.asked > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
+	})
+}
+
+// BarPauses is for an upgrade, whose new process would not be paused. It fails if there is a pause.
+func (r *Relay) BarPauses() bool {
+	r.pausesBarred = len(r.paused) == 0
+	return r.pausesBarred
+}
+
+// AllowPauses undoes BarPauses.
+func (r *Relay) AllowPauses() { r.pausesBarred = false }
+
+// Paused reports whether a database, or with "" every one, is paused.
+func (r *Relay) Paused(database string) bool { return r.paused[""] || r.paused[database] }
+
+// Resume undoes Pause. With "" it undoes every one.
+func (r *Relay) Resume(database string) {
+	r.now = r.world.Now()
+	if delete(r.paused, database); database == "" {
+		clear(r.paused)
+	}
+	r.openGate()
+}
+
+// Kill ends the sessions of a database, or with "" all, and returns their number.
+// One that may have committed is first told the outcome.
+func (r *Relay) Kill(database string) int {
+	r.now = r.world.Now()
+	n := 0
+	for _, s := range r.sessions {
+		if s.hub != nil || database != "" && s.class.Database != database {
+			continue
+		}
+		n++
+		s.terminated()
+	}
+	return n
+}
+
+// dismiss ends a session, after it has had the answer to anything that may have taken effect.
+func (s *Session) dismiss(e *wire.Error) {
+	if s.mayHaveCommitted() {
+		s.doom = e
+	} else {
+		s.end(e)
+	}
+}
+
+func (s *Session) mayHaveCommitted() bool {
+	w := s.w
+	return w != nil && (w.commit.Ending() || !w.commit.Covered() && w.pending > 0 || s.partlyDone)
+}
+
+// Drain ends each session as soon as it is between transactions.
+func (r *Relay) Drain() { r.DrainShare(1) }
+
+// DrainShare is Drain for about that share of the sessions, which include those of any smaller share.
+func (r *Relay) DrainShare(share float64) {
+	r.now, r.closing, r.drainBelow = r.world.Now(), true, max(r.drainBelow, uint64(share*(1<<32)))
+	for _, s := range r.sessions {
+		if s.w == nil && s.drained() {
+			s.becameIdle()
+		}
+	}
+}
+
+// drained uses the secret of the cancel key as a random number that costs no memory.
+func (s *Session) drained() bool { return uint64(s.key.Secret) < s.r.drainBelow }

@@ -1,0 +1,239 @@
+package relay
+
+import (
+	"bytes"
+
+	"holdfast/internal/shared/wire"
+)
+
+const (
+	// holdBack is how much of a reply is kept before the client gets any. A reply
+	// that the client has not seen can be replaced; one it has seen must be matched.
+	holdBack = 64 << 10
+	// holdBackUnproven is that for the primary's output, when each piece costs a wait for the quorum. It is also the most that a replica answers.
+	holdBackUnproven = 1 << 20
+)
+
+// pass takes a message from the backend, or part of one, for the client. What
+// came before may be sent on, but the last message is always held back: it may
+// be the one that says that a statement is complete.
+func (s *Session) pass(p []byte, midMessage bool) {
+	w := s.w
+	if held := w.out.Len(); held >= holdBack {
+		if s.splitTrain() {
+			return
+		}
+		if w.lone {
+			w.keepOutOfStacks() // there, nothing could slow it to its client's pace
+		}
+		switch untold := w.replica && !w.journal.Told() && !w.journal.Dropped(); {
+		case untold && held >= holdBackUnproven:
+			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
+			return
+		case untold:
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew && (midMessage || !w.awaitsXID()) || held >= holdBackUnproven):
+			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
+				return
+			}
+		}
+	}
+	w.passed += len(p)
+	w.out.Add(p)
+	if s.heard(); w.commit.Token != 0 {
+		s.kept.touch() // a successor could acknowledge the commit with this
+	}
+}
+
+// noteResultSize follows a request that is over. A session that repeats a large read then spares the replica.
+func (s *Session) noteResultSize() {
+	if w := s.w; w.read && w.first != nil && w.passed >= holdBackUnproven {
+		s.largeShape = w.first.ShapeID
+	} else if s.expectsLargeResult() {
+		s.largeShape = 0
+	}
+}
+
+func (s *Session) expectsLargeResult() bool {
+	return s.largeShape != 0 && s.w.first != nil && s.w.first.ShapeID == s.largeShape
+}
+
+// deliverPart is deliver while the backend is still sending.
+func (s *Session) deliverPart(midMessage bool) bool {
+	if !s.offer(midMessage, false) {
+		return false
+	}
+	if s.client.Buffered() > highWater {
+		s.backend.pause()
+	}
+	return true
+}
+
+// betweenRows reports whether the client could be given an error, as it must be before anything
+// can take effect. If it has part of a row, the current step will run again when it has the rest.
+func (s *Session) betweenRows() bool {
+	switch w := s.w; {
+	case w.journal.Verifying():
+		return true
+	case (s.backend.rest > 0 || s.client.Torn()) && !s.caughtUp():
+	case !s.client.Torn():
+		return true
+	case (w.out.Offered() || s.deliverAhead()) && s.client.Torn():
+		s.awaitProof()
+	}
+	return false
+}
+
+// deliver gives the client its held output, now or as soon as that is proven. In a replay it checks
+// the output instead, as far as the client has had it before; if that differs it fails the transaction and returns false.
+func (s *Session) deliver() bool { return s.offer(false, false) }
+
+// deliverAhead is deliver for when a commit may come next. An implicit one keeps the last statement's tag back.
+// It is part of a Query's statement, and may fail. And a driver may take the tag ahead of a Sync for the commit's.
+func (s *Session) deliverAhead() bool {
+	w := s.w
+	if w.script.active {
+		return s.offer(false, w.commitsQuery())
+	}
+	return s.offer(false, !w.block && bytes.HasPrefix(w.unread(), syncMessage))
+}
+
+func (s *Session) offer(midMessage, keepTag bool) bool {
+	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
+		w.assumeLateDraw()
+		s.sealOutput()
+	}
+	if s.locks != nil {
+		s.locks.noteOffered(s.w.pending == 0)
+	}
+	if k := s.cursors; k != nil {
+		k.offered = k.now
+	}
+	s.w.awaited.offered = s.w.savepoint
+	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
+		return s.give()
+	}
+	if s.w.pending > 0 {
+		s.backend.pause() // more output would put the proof off
+	}
+	s.askProof()
+	return true
+}
+
+func (s *Session) give() bool {
+	w := s.w
+	wasBehind := w.journal.Verifying()
+	sent, same := w.out.Release(&s.client, &w.journal, w.started)
+	if !same {
+		s.diverged()
+		return false
+	}
+	if wasBehind && !w.journal.Verifying() {
+		s.caughtUpWithClient()
+	}
+	if sent > 0 && s.serves == nil {
+		w.awaited.replied()
+		s.charge()
+		if s.noteLocksShown(); s.locks != nil {
+			s.locks.noteTold()
+		}
+		if k := s.cursors; k != nil {
+			k.told = k.offered
+		}
+		s.r.counters.BytesOut += uint64(sent)
+	}
+	return true
+}
+
+// confirmedStatements returns the mark up to which the backend has agreed to
+// the changes in the session's statements.
+func (s *Session) confirmedStatements() int {
+	if b := s.backend; b != nil && s.w.pending > 0 && b.queue.front().s == s {
+		return int(b.queue.front().undo)
+	}
+	return s.statements.Mark()
+}
+
+// verified is for a replay that can go no further without the client, or is
+// about to commit. It reports whether everything the client saw has been
+// matched; if not, the session is waiting for replies or has failed.
+func (s *Session) verified() bool {
+	w := s.w
+	if !w.journal.Verifying() && !w.owesComparison {
+		return true
+	}
+	if s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {
+		s.diverged()
+	}
+	return false
+}
+
+// ready ends a request.
+func (s *Session) ready() {
+	w := s.w
+	repeated := w.journal.Verifying() && w.pos <= w.answeredTo
+	if w.params != nil && w.journal.Verifying() && !repeated && !s.deliver() { // that catches up with the client, who can then be told
+		return
+	}
+	if w.params != nil && !w.journal.Verifying() && !w.untold { // what a lost block had set goes with its error
+		s.deliver()
+		s.client.Announce(w.params.AppendChanges(nil, s.told))
+		s.told, w.params = w.params, nil
+	}
+	s.r.reserve(&w.reserved, 0)
+	w.lastRowsOwed = false
+	if w.readyStatus() == wire.Idle {
+		w.portals = portals{}
+		s.deliver()
+		s.notify()
+	}
+	if s.midRequest, s.partlyDone = false, false; !w.started {
+		w.proof, w.missed = proof{}, 0 // it may have waited for a replica, and the next request must see more
+	}
+	if s.hidesLoss() {
+		w.out.Ready(wire.InBlock)
+	} else {
+		w.out.Ready(w.readyStatus())
+	}
+	if s.deliver() && w.out.Len() > 0 {
+		s.diverged() // the first run's output ended here
+	}
+	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
+		w.due, w.answeredTo = 0, w.pos
+		s.r.counters.Requests++
+		if w.began > 0 {
+			s.r.counters.Latency.add(s.r.now - w.began)
+			s.keepPlace()
+			w.began = 0
+		}
+	}
+	s.readyAt = s.r.now
+	s.tuneKeepalive()
+}
+
+// answer gives the client a reply that needed no backend. Nothing may be pending.
+func (s *Session) answer(kind byte) {
+	s.w.out.Reply(kind)
+	s.deliverLocal()
+}
+
+// complete is answer for a command tag.
+func (s *Session) complete(tag string) {
+	s.w.completed = s.w.completed || s.w.started && !s.w.script.active
+	s.w.out.Complete(tag)
+	s.deliverLocal()
+}
+
+// warn gives the client a warning that the server would have.
+func (s *Session) warn(e *wire.Error) {
+	if level, _ := s.settings.Get("client_min_messages"); level != "error" {
+		s.w.out.Add(e.Append(nil))
+	}
+}
+
+// deliverLocal sends on a local reply, unless a reply that a failure could
+// still replace precedes it.
+func (s *Session) deliverLocal() {
+	if !s.w.started {
+		s.deliver()
+	}
+}

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// The proxy's own statements join a transaction at four points. Each has a function here, which gives their order.
+// None of those waits or fails. Statements that stand for one of the client's, as for RESET, are sent with that.
+// test/cost counts what each kind of transaction gets.
+
+// ownStatements is a set of those that an attempt has sent or owes, where that bears on what it sends later.
+type ownStatements uint16
+
+const (
+	owesIsolation  ownStatements = 1 << iota
+	heardSettings                // their hash, of its first write
+	owesSettings                 // see gotLoadedAt
+	putOffCheck                  // its client has been answered ahead of the schema check
+	lentSequences                // to the transaction
+	lentForSession               // see lendSequencesAhead
+	firedDeferred
+	owesLastvalAlone // it may have drawn on a sequence that has no name in its analysis
+	deniedInspection // see noteDenied
+	owesName         // it may have written what only a marker or a name would show its client for
+	namedClient
+)
+
+func (o ownStatements) has(some ownStatements) bool { return o&some != 0 }
+
+// sendAtCheckout gives the backend the session's state, and begins its block.
+func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
+	if s.knock(); !s.prelude(stmts, bind) {
+		s.limitTime(stmts)
+	}
+	s.returnCursors(stmts, bind, true)
+	s.lendSequencesAhead(stmts)
+	s.openBlock()
+}
+
+// sendBeforeStatements asks what a replay of them would need, and gives the backend what they may read.
+func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
+	w := s.w
+	s.nameAhead(stmts, bind)
+	s.notePinHabits(stmts, bind)
+	s.heedReload(stmts, bind)
+	var facts probe.Facts
+	if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
+		facts = s.factsBefore(stmts)
+	}
+	if w.xidState != xidPutOff {
+		facts |= w.owedIsolation()
+	}
+	s.askFacts(facts, 0)
+	s.loadModules(s.unloaded(stmts, bind, false), support)
+	s.returnCursors(stmts, bind, false)
+	s.lend(stmts, bind)
+}
+
+// sendAtRequestEnd asks what a failover would need to know of a transaction that stays
+// open when its client is answered, and reports whether there was anything to ask.
+func (s *Session) sendAtRequestEnd() bool {
+	w := s.w
+	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
+		return false
+	}
+	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
+	if s.owesCheck() && (!putOff || w.late != noLateDraw) && (facts&^probe.Isolation != 0 || len(w.unasked) > 0) &&
+		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
+		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
+	} else if !putOff && s.checkSchema(support) {
+		s.askWithLastValues(facts)
+		return true
+	}
+	return s.askWithLastValues(facts)
+}
+
+// sendAtCommit sends the marker, the end of the transaction and the epilogue. st is as for commit.
+func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
+	w := s.w
+	watched := commits && w.defersText() && !w.own.has(firedDeferred)
+	if watched {
+		s.watchStatements()
+	}
+	switch w.closedBy = st; {
+	case marked:
+		s.mark()
+	case commits:
+		s.nameAtCommit()
+		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
+		w.commit.End()
+	default:
+		w.commit.RollBack()
+	}
+	switch {
+	case st != nil && !commits:
+		s.closeBlock(sqlRollback)
+	case st != nil, w.wrapped(), w.backendBlock == forTriggers:
+		if w.seat.limited() {
+			s.secureCommit()
+		}
+		s.closeBlock(sqlCommit)
+	}
+	if watched {
+		s.backend.doubtStatements()
+	}
+	s.send(syncMessage, closing).reads = transactionOver
+	s.sendEpilogue()
+}

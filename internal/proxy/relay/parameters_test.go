@@ -1,0 +1,27 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/shared/wire"
+)
+
+// The read has all its replies but those of its stack's check. Ahead of these comes a report for a session that has left the stack.
+func TestAReadIsNotToldTheParameterOfOneThatHasLeftItsStack(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	c := w.newClient()
+	w.want("a first read", c.query(readCount), "")
+	s, b := c.s, w.relay.backends[0]
+	s.activate()
+	s.backend, b.users = b, []*Session{s}
+	s.w.started, s.w.read, s.w.drain, s.w.seat, s.w.backendStatus = true, true, true, amongReads, wire.Idle
+	b.sendAlone(syncMessage, expect{role: client})
+	s.send(syncMessage, optional)
+
+	report, _ := (&pgproto3.ParameterStatus{Name: "application_name", Value: "another's"}).Encode(nil)
+	b.Receive(wire.AppendReady(report, wire.Idle))
+	s.noteEnd()
+	w.want("that it has something to be told", s.w.params != nil, false)
+}

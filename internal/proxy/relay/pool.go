@@ -1,0 +1,258 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// Package pool decides who gets which backend. A session only leaves a request there
+// and parks. The decisions are carried out here, one at a time, at the end of a turn.
+
+// enqueue has the session wait for a backend on the primary.
+func (s *Session) enqueue() {
+	if s.serves != nil {
+		s.leaveToOwner()
+	} else if s.primaryShowsEnough() {
+		s.ask(pool.Request{Line: &s.class.Primary})
+	}
+}
+
+// ask completes a request that says only where it may run, and queues it.
+func (s *Session) ask(req pool.Request) {
+	r, w := s.r, s.w
+	switch req.Place = r.now; {
+	case w.mayShare(req.Line != &s.class.Primary):
+		req.Kind = pool.ShortRead
+	case w.read:
+		req.Kind = pool.Read
+	case w.lone && w.unstacked:
+		req.Kind = pool.Write
+	case w.lone:
+		req.Kind = pool.ShortWrite
+	}
+	if w.began != 0 && w.began != w.servedFor { // a request's later transactions queue afresh
+		req.Place = r.sched.Place(w.began, s.place, s.readyAt)
+	}
+	if s.waitedToPrepare() > 0 && w.began != w.servedFor { // it is the second half of a statement
+		req.Place, req.Begun = min(req.Place, s.place), true
+	}
+	req.Begun = req.Begun || s.partlyDone || s.serves != nil || w.journal.Verifying()
+	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != replace {
+		req.Backend = &b.Backend // see unmade.go
+	}
+	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
+		req.Backend = &b.Backend // it has the session's values, which code may ask for
+	}
+	if req.Backend == nil && s.beginsTempSchema() {
+		req.Backend = s.idleApart(req.Line)
+	}
+	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {
+		req.Backend = &b.Backend
+	}
+	if w.shape != nil {
+		w.shape.Name(w.first.Names)
+	}
+	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
+	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.isPicky()
+	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
+	if req.Displaced = w.respite.take(); req.Displaced {
+		req.Urgent, req.Picky = false, s.isPicky()
+	} else if !req.Picky && endsWaits(w.first) {
+		req.Urgent = true
+	}
+	s.park(forBackend)
+	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
+		s.fail(errNoBackend)
+	}
+}
+
+// boundAlias returns the backends' name for the statement that the message at the cursor binds, if any.
+func (s *Session) boundAlias() string {
+	if msg := wire.First(s.w.unread()); !s.w.script.active && msg != nil && msg[0] == wire.Bind {
+		body := wire.Body(msg)
+		body.String()
+		if st := s.statements.Get(body.String()); st != nil {
+			return st.Alias
+		}
+	}
+	return ""
+}
+
+// keepPlace notes the end of a request, before readyAt does.
+func (s *Session) keepPlace() {
+	r, w := s.r, s.w
+	s.preamble.end(r.now-cmp.Or(w.began, r.now), r.cfg.Hold/2)
+	if s.place = r.sched.Place(w.began, s.place, s.readyAt); w.servedFor == w.began && w.request.Line == &s.class.Primary {
+		s.place = pool.AfterTurn(s.place, r.now)
+	}
+}
+
+// asker is all that the scheduler may ask of a session.
+type asker Session
+
+func (a *asker) Warm(pb *pool.Backend) bool {
+	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
+}
+
+func (a *asker) IsTable(name string) bool { return a.class.db.analyzer.IsRelation(name) }
+
+func (a *asker) Altered(table string) bool {
+	return slices.Contains(a.class.db.coming.Names, table) || slices.Contains(a.class.db.changing.Names, table)
+}
+
+func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }
+func sessionOf(r *pool.Request) *Session { return (*Session)(r.Owner.(*asker)) }
+
+func pidsOf(backends []*pool.Backend) []uint32 {
+	pids := make([]uint32, len(backends))
+	for i, b := range backends {
+		pids[i] = backendOf(b).id.PID
+	}
+	return pids
+}
+
+// schedule carries out the turn's decisions.
+func (r *Relay) schedule() {
+	r.sched.Begin(pool.Facts{
+		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(), Near: r.zone.Replicas,
+		Share: r.view.Share, Serving: r.serving(), LogLags: r.writesAwait != 0,
+		StackDepth: r.cfg.StackDepth, ReplicaWait: r.cfg.ReplicaWait, QueueTimeout: r.cfg.QueueTimeout,
+	})
+	for d := r.sched.Next(); d != nil; d = r.sched.Next() {
+		switch d := d.(type) {
+		case pool.Refuse:
+			sessionOf(d.Request).fail(errNoBackend)
+		case pool.SendBack:
+			sessionOf(d.Request).w.solo = true
+			sessionOf(d.Request).wake()
+		case pool.Close:
+			backendOf(d.Backend).retire()
+		case pool.Inquire:
+			r.world.WaitingForTables(d.Backends[0].Node.Name, pidsOf(d.Backends), func(n int) { d.Answer(n, r.world.Now()) })
+		case pool.FindWaiters:
+			r.findWaiters(d)
+		case pool.Grant:
+			r.grant(sessionOf(d.Request), backendOf(d.Backend))
+		case pool.Dial:
+			r.dial(d.Node)
+		case pool.Measure:
+			r.measure(d)
+		}
+	}
+}
+
+func (r *Relay) measure(m pool.Measure) {
+	if len(m.Quick)+len(m.Slow) == 0 {
+		r.sched.Measured(m.Node, control.Load{}, true)
+		return
+	}
+	r.counters.Measures++
+	r.world.Load(m.Node, control.LoadRequest{Quick: pidsOf(m.Quick), Slow: pidsOf(m.Slow)}, func(load control.Load, err error) { r.sched.Measured(m.Node, load, err == nil) })
+}
+
+// grant gives an idle backend to a request, and to those that can go out with it.
+func (r *Relay) grant(s *Session, b *Backend) {
+	switch {
+	case b.Fit(s) == replace: // it was another session's alone
+		b.discard()
+		s.w.request.Urgent = true // its turn has come
+		r.sched.Enqueue(&s.w.request, r.now)
+	case s.mayStackWrite():
+		r.stackWrites(s, b)
+	default:
+		r.attachAndStack(s, b)
+	}
+}
+
+// attach seats the session on a backend, and lets it send. It may have left again by the time that this returns.
+func (r *Relay) attach(s *Session, b *Backend, at seat) {
+	w := s.w
+	b.users, b.lastUser = append(b.users, s), s
+	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.began
+	r.counters.Waited += r.now - w.since
+	if len(w.needs.unset) > 0 {
+		b.keptFrom = w.needs.unset
+	}
+	b.markStart(s)
+	b.SetExempt(s.hub != nil)
+	if b.replica {
+		s.startProof(b)
+	}
+	s.wake()
+}
+
+// last returns the latest session to be seated on the backend, if it is still there and at work.
+func (b *Backend) last() *Session {
+	if n := len(b.users); n > 0 && b.users[n-1].w != nil {
+		return b.users[n-1]
+	}
+	return nil
+}
+
+// countAgainstTables follows a transaction to a later statement.
+func (s *Session) countAgainstTables(q *effects.Query) {
+	if b := s.backend; b != nil && b.lastUser == s {
+		shape := s.class.Shape(q.ShapeID)
+		shape.Name(q.Names)
+		b.Continue(shape, s.r.now)
+	}
+}
+
+// stopCounting stops counting the session's backend against its shape.
+func (s *Session) stopCounting() {
+	if b := s.backend; b != nil && b.lastUser == s {
+		b.Hold(nil, s.r.now)
+	}
+}
+
+// release gives the session's backend back.
+func (s *Session) release() {
+	b := s.backend
+	if b == nil {
+		return
+	}
+	s.stopCounting()
+	b.NoteFreed(s.r.now)
+	i := slices.Index(b.users, s)
+	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
+	if b.private && !b.tainted {
+		s.privateBackend = b
+		s.r.sched.Keep(&b.Backend)
+	}
+	if ahead := b.served(); ahead == nil || ahead == s || ahead.client.Buffered() <= highWater { // or it stays paused for that client
+		b.resume()
+	}
+	b.offer()
+}
+
+// turnAway ends the wait of everyone in the class who is queued for the primary.
+func (c *class) turnAway(each func(*Session)) {
+	for c.Primary.First() != nil {
+		each(sessionOf(c.Primary.First().Cancel()))
+	}
+}
+
+// mayPin reports whether the session may tie up its backend. One that has run a statement does not wait
+// for open transactions, since they may be waiting for its locks, and the server could not see that deadlock.
+func (s *Session) mayPin() bool {
+	if s.pin != 0 || s.w.flags&pinning != 0 || s.goesFirst() {
+		return true
+	}
+	room := pool.Most(s.r.view.Share) - s.r.pinned
+	return room > 0 && (s.w.executed || room > s.r.aboutToPin())
+}
+
+// aboutToPin counts the sessions that the end of their transaction may pin.
+func (r *Relay) aboutToPin() (n int) {
+	for _, b := range r.backends {
+		if s := b.last(); s != nil && s.pin == 0 && s.w.flags&pinning != 0 {
+			n++
+		}
+	}
+	return n
+}

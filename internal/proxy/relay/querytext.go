@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// A message whose code may call current_query() is sent as its client wrote it, unless it needs a stand-in to work. The analysis leaves
+// such a Query nothing at which it would have to be cut, but for the EXECUTE of a statement that calls it.
+
+var (
+	errTextNeedsCut = explained(newError(codeUnsupported, "a query that may call current_query() cannot be run whole"),
+		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
+	errCommitNeedsText = explained(newError(codeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
+		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
+)
+
+// checkText refuses statements that cannot go as they are written.
+func (s *Session) checkText(stmts []effects.Statement) step {
+	switch w := s.w; {
+	case !effects.ShowsText(stmts):
+	case anyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
+		return refuseWith(errTextNeedsCut)
+	case len(stmts) > 1 && w.values.Keeps(), anyOf(stmts, effects.ReadsSequence) && w.values.Differs():
+		return giveUpWith(errNotReplayed(replay.ShowsGenerated))
+	}
+	return step{}
+}
+
+// goesAsWritten reports whether statements that are about to run may call current_query(), and need no stand-in on their backend.
+func goesAsWritten(s *Session, stmts []effects.Statement) bool {
+	if !effects.ShowsText(stmts) {
+		return false
+	}
+	replaced := effects.Replaced & (s.met() | effects.ComputedNames)
+	lacked := func(oid uint32) bool {
+		return s.sequences.Lacked(func(has uint32) bool {
+			return (has == oid || oid == effects.AnyCurrval && has != session.Lastval) && !slices.Contains(s.w.delta.Advanced, has)
+		})
+	}
+	return !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs&replaced != 0 }) && !effects.AsksForEarlier(stmts, lacked)
+}
+
+// rewriteToRun is rewrite for statements that are about to run.
+func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.Rewritten {
+	if goesAsWritten(s, stmts) {
+		return nil
+	}
+	return s.rewrite(text, stmts)
+}
+
+// textToBind returns what the backend must parse in place of a prepared statement, or nil. kept is a replay's text, if it has one.
+func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects.Statement) []byte {
+	if kept == nil && st.Source != nil && !st.SQL && goesAsWritten(s, stmts) {
+		return st.Source
+	}
+	return kept
+}
+
+// commitAsWritten returns the client's own COMMIT in place of the proxy's, if triggers are left to it.
+func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
+	if w := s.w; own == sqlCommit && w.closedBy != nil && !w.closedBy.Chain && w.leavesDeferred() && !w.amongSeveral() {
+		return s.r.control(s.commandText())
+	}
+	return own
+}
+
+// hidesCommitText reports whether a COMMIT cannot go as it is written, though such a trigger may ask for it.
+func (w *work) hidesCommitText(st *effects.Statement) bool {
+	return w.defersQueryText && st.Kind == effects.Commit && w.status != wire.Failed && (st.Chain || w.amongSeveral())
+}
+
+// choosesIsolationAhead runs a SET TRANSACTION that begins such a Query by itself too, since what the proxy sends ahead of the whole may take
+// the block's snapshot. The server accepts the same level again after that. If it returns false, the session is parked or the request has failed.
+func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
+	w, c := s.w, &s.w.script
+	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.block || w.options == amended || w.status == wire.Failed || !startsWith(c.query, "set") {
+		return true
+	}
+	if !s.enter(c.query, nil, nil) {
+		return false
+	}
+	first := effects.Split(c.text(), s.told.Lexing, nil)[0]
+	w.options.follow(st)
+	s.run(s.r.control(c.text()[first.Start:first.End]), support)
+	return true
+}

@@ -1,0 +1,60 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/shared/control"
+)
+
+// reaches has the route.Reach of each standby.
+type reaches map[string]*route.Reach
+
+// tendReach is part of the sweep.
+func (r *Relay) tendReach() {
+	for _, node := range r.view.Nodes {
+		if node.Name == r.view.Primary {
+			continue
+		}
+		var awaited, heard bool
+		for _, b := range r.backends {
+			if b.id.Node == node.Name {
+				awaited = awaited || b.State == pool.Dialing || b.queue.len() > 0 && !b.paused
+				heard, b.heard = heard || b.heard, false
+			}
+		}
+		if r.reachOf(node.Name).Tend(r.now, awaited, heard) {
+			r.probeReach(node)
+		}
+	}
+}
+
+func (r *Relay) reachOf(node string) *route.Reach {
+	if r.reaches == nil {
+		r.reaches = reaches{}
+	}
+	if r.reaches[node] == nil {
+		r.reaches[node] = &route.Reach{}
+	}
+	return r.reaches[node]
+}
+
+func (r *Relay) probeReach(node control.Node) {
+	reach, lapses := r.reachOf(node.Name), r.frontier.Lapses()
+	r.world.Reach(node, func(reached bool) {
+		r.now = r.world.Now()
+		was := reach.Out()
+		if reach.Probed(r.now, reached, r.serving() && r.frontier.Lapses() == lapses); reach.Out() && !was {
+			r.log.Warn("a replica cannot be reached, so its reads go elsewhere", "node", node.Name)
+			r.frontier.Ticket()
+		} else if was && !reach.Out() {
+			r.log.Info("a replica can be reached again", "node", node.Name)
+		}
+	})
+}
+
+// leaveOut takes the replicas that cannot be reached from an answer of the primary's, as if that did not list them.
+func (rs reaches) leaveOut(answer *control.Frontier) {
+	answer.Replicas = slices.DeleteFunc(answer.Replicas, func(replica control.Replica) bool { return rs[replica.Name].Out() })
+}

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+)
+
+// A real setting moves to another backend only with all its digits: see session.Numerals.
+// If those cannot be told, the session keeps the backend that has them.
+
+// realEndings are those of the real settings of PostgreSQL and of well-known modules.
+var realEndings = strings.Fields(`_cost _fraction _multiplier _factor _rate _bias geqo_seed vacuum_cost_delay similarity_threshold similarity_limit`)
+
+func isReal(name string) bool {
+	return slices.ContainsFunc(realEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
+}
+
+// mayBeReal is false for a custom setting, which is text.
+func (s *Session) mayBeReal(name string) bool {
+	if strings.Contains(name, ".") {
+		return s.class.db.analyzer.OfModule(name)
+	}
+	return isReal(name)
+}
+
+// noteNumerals follows a statement that may change a setting for the session.
+func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name string, bind []byte) {
+	if !s.mayBeReal(name) {
+		return
+	}
+	n := s.w.delta.Numerals(name)
+	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
+	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
+	n.Computed = n.Computed || set.Precise || set.MayBeNull && isCustom(name) && !st.RunsCode
+	n.Computed = n.Computed || set.HandedOn && len(st.Tables) > 0 // the argument may be a row's
+	n.HandedOn = n.HandedOn || set.HandedOn
+	switch text := s.w.running(); {
+	case set.ValueParam != 0 && len(bind) > 0:
+	case st.SetsSure && set.Param == 0 && set.ValueParam == 0: // the value follows the name, in what may be a long script
+		const near = 256
+		for _, rest := range bytes.Split(bytes.ToLower(text), []byte(name[strings.LastIndex(name, ".")+1:]))[1:] {
+			n.Add(rest[:min(len(rest), near)])
+		}
+	default:
+		n.Add(text)
+	}
+	if set.ValueParam != 0 || !st.SetsSure {
+		for value := range boundValues(bind) {
+			if n.Add(value); set.HandedOn {
+				n.AddBinary(value)
+			}
+		}
+	}
+}
+
+// exactValue returns what the session is to keep of a value that has been read back.
+func (s *Session) exactValue(name, shown string) string {
+	if !s.mayBeReal(name) || !isReal(name) && !strings.ContainsAny(shown, ".e") {
+		return shown
+	}
+	n := s.w.delta.Numerals(name)
+	n.Derived = n.Derived || s.w.delta.Any(session.ResetAll)
+	if s.w.delta.Has(session.Defaulted, name) {
+		n.Add([]byte(shown))
+	} else if n.Derived { // it may have stayed, or gone back
+		had, _ := s.settings.Get(name)
+		first, _ := s.startup.Get(name)
+		n.Add([]byte(had + " " + first))
+	}
+	value, known := n.Exact(shown)
+	switch {
+	case known:
+		return value
+	case s.backend != nil && s.hasRoomToPin():
+		s.w.opaque = true
+	default:
+		s.doom = errStateLost(replay.SessionSettings, "the setting "+name)
+	}
+	return shown
+}

@@ -1,0 +1,336 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// lose gives up a backend and has its sessions recover. cause is the FATAL
+// that the server sent, if any. It is nothing to those who were waiting their turn there.
+func (b *Backend) lose(cause *wire.Error) {
+	if b.State >= pool.Closing {
+		return
+	}
+	if b.State != pool.Dialing {
+		b.r.counters.BackendsLost++
+	}
+	served := b.served()
+	for _, s := range b.evacuate() {
+		if s == served {
+			s.interrupted(b, cause)
+		} else {
+			s.interrupted(b, nil)
+		}
+	}
+}
+
+// served returns the session that the backend is working or waiting for, if any. Once it has answered everything,
+// that is the last one that sent anything. Those ahead of it are done with the backend, though they may not have left it yet.
+func (b *Backend) served() *Session {
+	if b.queue.len() > 0 && b.queue.front().reads != signOfLife {
+		return b.queue.front().s
+	}
+	for i, s := range slices.Backward(b.users) {
+		if i == 0 || s.w != nil && s.w.started {
+			return s
+		}
+	}
+	return nil
+}
+
+// evacuate retires a backend and returns the sessions that were on it.
+func (b *Backend) evacuate() []*Session {
+	users := b.users
+	b.users = nil
+	for _, s := range users {
+		s.backend = nil
+	}
+	b.retire()
+	return users
+}
+
+// misfit gives up a backend that has refused a message of the proxy's own
+// before the client's request could run.
+func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
+	const maxMisfits = 2 // the first may be the backend's own fault
+	for _, s := range b.evacuate() {
+		switch w, bystander := s.w, s != culprit || e.role != prelude; {
+		case s.closed:
+		case bystander && (w == nil || !w.read):
+			s.interrupted(b, nil) // its commit may be on its way
+		case bystander:
+			s.rerunAlone()
+		case s.told == nil && err.Code != codeCanceled && !s.metAnothersSetting(err.Code):
+			s.end(err)
+		case s.pin != 0:
+			s.end(errHoldingLost(s.pin))
+		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
+			s.end(errStateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
+		default:
+			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
+			w.commit.Skip()
+			s.rerun()
+		}
+	}
+}
+
+// silentReplica is how long a read can have waited for a replica that has stopped, before that is noticed.
+const silentReplica = 1500 * time.Millisecond
+
+// interrupted starts the recovery of a session whose backend is gone.
+func (s *Session) interrupted(b *Backend, cause *wire.Error) {
+	r, w := s.r, s.w
+	if s.hub != nil && !s.closed {
+		s.hub.noteGap(b)
+	}
+	switch {
+	case s.closed, w != nil && s.endedItself(cause):
+		return
+	case w != nil && w.started:
+		if s.onlyAwaitsLock() {
+			w.attempts = 0 // it may wait through any number of failovers
+		}
+		s.claimLocks(b)
+	case s.pin != 0 && s.claimLocks(b):
+		if w != nil && w.wait == forRoom {
+			s.wake()
+		}
+		return
+	case s.pin != 0 && s.midRequest && s.partlyDone:
+		s.doom = errHoldingLost(s.pin)
+		s.setPin(0)
+		return
+	case s.pin != 0:
+		s.end(errHoldingLost(s.pin))
+		return
+	default:
+		s.wake()
+		return
+	}
+	s.freeze()
+	if s.doubtLocks(); b.replica {
+		s.noteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
+	}
+	s.limitRecovery()
+	if !b.replica && s.mayHaveWrittenUnmarked() {
+		w.commit.Run(replay.Risk{Reach: replay.Itself})
+	}
+	w.commit.Lose()
+	w.out.Withdraw()
+	w.solo = w.solo || b.replica
+	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !w.needsVerdict() {
+		s.decide(nil)
+		return
+	}
+	if cause != nil && !aimedAtSession(cause.Code) {
+		cause = nil
+	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
+		cause = nil // the client was waiting for the proxy
+	}
+	s.resolve(b.id, cause)
+}
+
+// mayHaveWrittenUnmarked reports whether what was sent as a read may have run a new definition of a function, and committed.
+func (s *Session) mayHaveWrittenUnmarked() bool {
+	w, db := s.w, s.class.db
+	switch {
+	case !w.unmarked || w.block || w.commit.Token != 0:
+		return false
+	case w.released != nil: // it has been judged again
+		return w.flags&effects.Writes != 0
+	}
+	return slices.ContainsFunc(w.relied, func(on relied) bool {
+		return runsCode(on.query) && (on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, w.firstJudged))
+	})
+}
+
+// aimedAtSession reports whether a FATAL may be meant for the client: an
+// operator's terminate, one of its own timeouts, or its breach of the protocol.
+func aimedAtSession(code string) bool {
+	return code == codeAdminShutdown || code == codeProtocol || code == codeIdleInBlock || code == codeBlockTimeout
+}
+
+// resolve has the backend fenced, and its commit judged if it has one. Even
+// without one, a replay would only wait for the old backend's locks, or be
+// wasted on a server that is dying.
+func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
+	w := s.w
+	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
+	if w.commit.Phase() == replay.InDoubt {
+		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
+	}
+	s.askAboutLocks(&doubt)
+	waiting, mayCommit := s.park(forVerdict), !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
+	s.fence(doubt, mayCommit, func(v control.Verdict, err error) {
+		if !waiting.valid() {
+			return
+		}
+		if doubt.Token != "" && err == nil {
+			w.commit.Judge(v.Committed)
+		}
+		w.basis.Suspect(v.Suspects)
+		w.basis.Judge(err == nil && v.KeptLocks)
+		// A server that ends one connection and carries on has done so on purpose.
+		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
+			cause = nil
+		}
+		s.guarded(func() { s.decide(cause) })
+	})
+}
+
+// needsVerdict is false if a new epoch will do in its place, since the old backend can commit nothing. It may live on: under Patroni an epoch can end while its server runs.
+func (w *work) needsVerdict() bool {
+	return w.commit.Phase() == replay.InDoubt || !w.commit.Covered() || w.basis.Locks() == replay.Doubted
+}
+
+// giveUpVerdict is for one that is late. The call for it has the same limit, but may not return on time.
+func (s *Session) giveUpVerdict() {
+	s.w.basis.Judge(false)
+	s.decide(nil)
+}
+
+// freeze notes what the client knows, before the attempt is thrown away.
+func (s *Session) freeze() {
+	w := s.w
+	if w.journal.Verifying() {
+		return // it knows what it did when the replay began
+	}
+	w.weighPortals()
+	w.live, w.owed = w.clientsPlace()
+	w.known = s.statements.Changes(w.out.Told)
+}
+
+// clientsPlace returns where the client would stand if the attempt were thrown away, and whether it awaits a reply to something before that.
+func (w *work) clientsPlace() (live cursor, owed bool) {
+	if w.journal.Verifying() {
+		return w.live, w.owed
+	}
+	live, owed = w.cursor, w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
+	if owed {
+		live.savepoint = w.awaited.savepoint
+	}
+	if w.closedBy != nil || w.atCommit {
+		live.block = false
+	} else if w.joined > 0 {
+		live = w.checkpoint // only its first request can fail
+	}
+	return live, owed
+}
+
+// decide acts on an interrupted transaction. killed is the server's FATAL, if
+// it ended the connection on purpose; the proxy does not undo that.
+func (s *Session) decide(killed *wire.Error) {
+	w, c := s.w, &s.w.commit
+	if killed == nil && (s.awaitsClaim() || !s.judgedAfterLoss()) {
+		return
+	}
+	c.GiveUp()
+	w.basis.Blame(s.r.agentLostAt)
+	lost := cmp.Or(killed, s.lostState())
+	action, failure := findings{
+		replyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(),
+		cancelled:  w.cancelled(), goesOn: w.requestGoesOn(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
+	}.rule(c)
+	s.abandon()
+	s.doom = cmp.Or(lost, s.doom)
+	if w.params = w.initial; c.Phase() == replay.Proven {
+		w.out.Outlived()
+		s.inferParameters()
+		s.loseSequences()
+		s.keepChanges(&session.Settings{})
+	}
+	switch {
+	case action == replay.Acknowledge:
+		w.backendBlock = asClients
+		s.conclude()
+	case c.LeftNothing() && lost == nil && s.overAnyway():
+	case failure != nil:
+		s.failFrozen(failure)
+	default:
+		w.attempts++
+		s.r.counters.Replays++
+		s.rewind()
+	}
+}
+
+func (s *Session) barToReplay() *wire.Error {
+	w := s.w
+	switch cause := w.basis.Refusal(w.asRun()); {
+	case cause == "":
+		return nil
+	case cause == replay.NoMemory:
+		return s.r.errNoMemory()
+	case cause == replay.LocksLost && s.r.now >= w.due && !w.clientIdle():
+		return errNoPrimary // to ask about them
+	default:
+		return errNotReplayed(cause)
+	}
+}
+
+// lostHoldings is the part of lostState that is known beforehand.
+func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
+	switch w := s.w; {
+	case s.pin != 0:
+		return errHoldingLost(s.pin)
+	case w.opaque, w.blind && mayHaveCommitted:
+		return errHoldingLost(session.Unnamed)
+	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
+		return errHoldingLost(anyHoldings)
+	case s.locks.countedOn() && w.flags&effects.Opaque == 0, s.locks != nil && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
+		return errHoldingLost(session.AdvisoryLocks)
+	}
+	return s.w.lostOutOfSight(mayHaveCommitted)
+}
+
+// lostState names session state that has gone with the backend, if any has.
+func (s *Session) lostState() *wire.Error {
+	w := s.w
+	mayHaveCommitted := w.commit.Phase() != replay.Void
+	switch lost := s.lostHoldings(mayHaveCommitted); {
+	case lost != nil:
+		return lost
+	case s.leftUnjudged():
+		return errLostToDefinition
+	case w.commit.Phase() == replay.Proven:
+		if name := w.delta.Unread(); name != "" {
+			return errStateLost(replay.SessionSettings, "the setting "+name)
+		}
+	case mayHaveCommitted && w.delta.Any(session.Outlasting):
+		return errChangesLost
+	}
+	return nil
+}
+
+// overAnyway finishes a transaction that had failed, was being rolled back or had nothing to commit,
+// and reports whether it was one. There is no point in replaying it, unless it
+// took a session lock, which a rollback leaves and the client will count on.
+func (s *Session) overAnyway() bool {
+	w := s.w
+	switch {
+	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.showsNone || w.flags&effects.SessionLock != 0 || w.lacksChain():
+		return false
+	case w.drew && w.out.Len() > 0 && s.unsealed(w.rowsSince):
+		return false // its replies may show a value that the new primary will issue again
+	case (w.closedBy != nil || w.backendBlock == toRollBack && !w.overran) && w.commit.Failed():
+		s.loseSequences()
+		w.out.Outlived() // it was held for those values, if at all
+		s.conclude()
+	case w.closedBy != nil && w.onlyReadItsSnapshot():
+		s.conclude()
+	case w.status == wire.Failed && !w.owed && !w.delta.HasSavepoint():
+		s.loseSequences()
+		s.endJournal()
+		s.wake()
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"testing"
+
+	"holdfast/internal/shared/effects"
+)
+
+// asksLost is answered as if a failover had lost the value.
+const asksLost = "select lastval() as lost"
+
+// knows has texts parsed beforehand, since a seed must not depend on the real clock.
+func (c simpleClient) knows(texts ...string) {
+	for _, text := range texts {
+		c.s.class.db.analyzer.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
+	}
+}
+
+func TestALostValueAfterACommitDoesNotPassForARequestUndone(t *testing.T) {
+	for text, want := range map[string]string{
+		asksLost:                        codeNotRunnable,
+		"rollback;" + asksLost:          codeNotRunnable,
+		"commit;" + asksLost:            codeOutcomeUnknown,
+		"commit; begin;" + asksLost:     codeOutcomeUnknown,
+		"commit; deallocate never_made": codeNoStatement,
+		"commit; select 1/0":            "22012",
+	} {
+		w := newSimulation(t, 1, 2)
+		c := w.newClient()
+		c.knows(text)
+		w.want(text, c.query("begin")+c.query(insertRow)+c.query(text), want)
+	}
+}
+
+func TestOnlyTheRequestThatHasCommittedIsToldSo(t *testing.T) {
+	const text = "commit; begin;" + lockRow
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	c.knows(text)
+	w.rowHolder = &server{}
+	w.want("the request", c.query("begin")+c.query(insertRow)+c.query(text), noAnswer)
+	w.crash()
+	w.want("its answer", c.await(w.now), codeOutcomeUnknown)
+	w.want("a later request", c.query("commit"), codeNoPrimary)
+}

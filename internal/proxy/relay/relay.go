@@ -1,0 +1,371 @@
+// Package relay holds the proxy's rules, free of sockets, clocks and locks.
+// Its caller feeds it bytes and events on one goroutine, and carries out what
+// it asks of the World.
+//
+// A session's requests are cut into segments, each of which ends with a
+// ReadyForQuery from the backend. Within a segment messages are forwarded
+// without waiting, on the assumption that all succeed; PostgreSQL skips the
+// rest after an error, and the assumptions are then undone. A transaction
+// always ends a segment, so a session has at most one commit in doubt.
+//
+// The journal is the client's own input, kept from the start of the
+// transaction. A replay moves the cursor back and runs the same code, while
+// the output is compared with digests instead of being sent.
+//
+// Where to start reading:
+//
+//	session.go              input arrives, and step handles one message
+//	extended.go, simple.go  the two protocols; commands.go has BEGIN, COMMIT and their like
+//	enter.go, pool.go       a statement waits for a primary and a backend; package pool decides which
+//	backend.go, replies.go  replies arrive
+//	commit.go               from a COMMIT to its acknowledgement
+//	output.go, hold.go      replies leave, once they are proven
+//	recover.go, abort.go    a backend is lost
+//
+// A session runs as soon as it is woken, also from within another's step. So after any
+// call that can deliver, fail or lose something, it may have another backend or none.
+package relay
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"time"
+
+	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+)
+
+const (
+	sweepEvery = 10 * time.Millisecond
+	watchEvery = time.Millisecond // while someone waits for a replica, or behind another read
+)
+
+// Link is a connection.
+type Link = outbox.Link
+
+// World does the slow things. No method blocks, and each calls done later, on
+// the relay's goroutine.
+type World interface {
+	// Now reads a monotonic clock.
+	Now() time.Duration
+	// Clock reads the time of day, which only clients are shown.
+	Clock() time.Time
+	// Dial logs a backend in, then calls its Connected or DialFailed.
+	Dial(b *Backend, node control.Node, who Identity) (cancel func())
+	// LookUp gives what the primary says after the call began, or nil if none does in time.
+	LookUp(login control.Login, done func(*control.Role))
+	// DialFrontier connects to the view's primary, then calls the feed's Connected or Closed.
+	DialFrontier(f *Feed, v control.View)
+	// DialVoter connects to a node's agent for rounds, then calls the voter's Connected or Closed.
+	DialVoter(to *Voter, v control.View, node string)
+	// Reach tells whether a node's host answers a connection to its server, within about half a second.
+	Reach(node control.Node, done func(reached bool))
+	Catalogs
+	// Analyze gives nil if the analysis has panicked.
+	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
+	// Compute runs work on another thread. It has not finished if it has panicked.
+	Compute(work func(), done func(finished bool))
+	Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error))
+	Cancel(b control.Backend, done func(error))
+	// Expose calls granted once the whole fleet holds the primary's replies, unless end has
+	// come first. If the transaction is not known to be over then, they do until its backend is gone.
+	Expose(e control.Exposure, granted func()) (end func(over bool))
+	// Reserve asks the primary's agent for a reservation.
+	Reserve(r control.Reservation, done func(granted bool))
+	// Permit has the primary's agent let an ALTER SYSTEM through.
+	Permit(done func())
+	// Carry tells whether an ALTER SYSTEM that has run in that epoch is sure to survive a failover.
+	Carry(epoch uint64, within time.Duration, done func(carried bool))
+	Census(q control.Question, done func(*control.Census, error))
+	Signal(signals []control.Signal, done func(error))
+	// WaitingForTables counts those of some backends that are known to wait for a table's lock.
+	WaitingForTables(node string, pids []uint32, done func(int))
+	// LockWaits lists the backends on a node, of any proxy, that are known to wait for a lock.
+	LockWaits(node string, done func([]control.LockWait))
+	// AwaitSignals waits until each commit in a backend's database that has freed its locks has also signalled the listeners.
+	AwaitSignals(b control.Backend, done func(error))
+	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
+	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
+	// Load asks a node's agent how many backends want its cores.
+	Load(node string, request control.LoadRequest, done func(control.Load, error))
+	// Report may keep u.
+	Report(u control.Usage)
+}
+
+// Config is the relay's settings. Sizes are in bytes.
+type Config struct {
+	Proxy     uint32            // see control.ProxyNumber; it must never change
+	AuthorKey control.AuthorKey // nor must this
+
+	DrawPID func(n uint32) uint32 // in place of rand.Uint32N, for a simulation that must repeat; or nil
+
+	Zone                string // whose replicas are preferred, if any
+	ReplicaReads        bool
+	BlockReads          bool
+	RetakeUnprovenLocks bool
+	SessionConsistency  bool          // a read need only see its own session's commits
+	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read
+	StackDepth          int           // reads, or writes, that may share a backend at once
+
+	Hold         time.Duration // the longest wait for a primary
+	QueueTimeout time.Duration // the longest wait for a backend
+
+	Quotas []Quota // a session has the first that matches
+
+	MaxClients        int
+	MaxMessage        int
+	MaxSettings       int // in one session
+	MaxStatements     int // in one session
+	BackendStatements int // prepared on one backend
+	MaxJournal        int // for one transaction
+	MaxJournals       int // for all together
+	MaxMemory         int
+}
+
+// Relay is the state of one proxy.
+type Relay struct {
+	cfg   Config
+	world World
+	log   *slog.Logger
+	now   time.Duration // never earlier than the arrival of any input seen so far
+
+	view     control.View
+	frontier route.Frontier
+	feed     *Feed
+	redial   time.Duration // when the feed may be dialled again
+	rounds   rounds
+	reaches  reaches
+
+	sessions  map[control.CancelKey]*Session
+	classes   map[classKey]*class
+	databases map[string]*database
+	expiring  map[*Session]expiry
+	movable   map[*Session]struct{} // nil until BeginMoving
+	movedAt   time.Duration         // when a session last left for another relay
+	numbering numbering
+	signals   signalQueue
+	hubs      map[hubKey]*hub
+	reported  map[uint64]*session.Parameters // shared among sessions, by hash
+	controls  map[string]*session.Statement  // texts of BEGIN
+	variants  map[ownVariant]*session.Statement
+	texts     recentTexts // names and values of settings
+
+	active     []*Session // those that have work
+	spare      []*work
+	gated      []waiter // for a primary, a catalog or the end of a pause
+	yielded    []waiter // for the next turn
+	stale      []waiter // for a replica to catch up
+	unsafe     []heldReply
+	unsafeFrom sources
+	unfenced   ring[unfenced]
+	strays     []*stray
+	notifying  []*Backend // those that hold notifications
+
+	laggedAt     control.LSN // a position that no replica reached in time
+	exposures    []*exposure
+	visibility   visibility
+	delegates    delegates
+	lone         lone
+	zone         route.Zone
+	listed       []string // the replicas, as last acted on
+	servingSince time.Duration
+	pinWaiters   int // as of the last sweep
+	resetting    int // calls that reset standbys' counters, under way
+	hubNews      bool
+
+	pools
+	schemas
+	turns
+	memory
+	seals   seals
+	cursors cursorStore
+	keeping keeping
+
+	paused       map[string]bool // by database; "" is all of them
+	pausesBarred bool
+	switchover   switchover
+	closing      bool   // a drain has begun
+	drainBelow   uint64 // sessions end as they become idle; see DrainShare
+	journals     replay.Ledger
+	nextSweep    time.Duration
+
+	nextExpiry, nextLookups time.Duration
+
+	tokens       tokens
+	claimant     string // names it in the claims on PIDs
+	serial       uint64 // for marker tokens, and for statements that are not shared
+	scratch      []byte // for one outgoing message
+	sets         setBatch
+	names        []string         // for one prelude or one reading of settings
+	needed, kept session.Settings // for one prelude
+	leaders      []*Backend       // for one round of followCommits
+
+	counters Counters
+	traffic  control.Traffic
+	forecast forecast
+	timeline timeline
+}
+
+// New returns a relay that serves nobody until it has a view.
+func New(cfg Config, world World, log *slog.Logger) *Relay {
+	r := &Relay{
+		cfg: cfg, world: world, log: log,
+		sessions:  map[control.CancelKey]*Session{},
+		classes:   map[classKey]*class{},
+		databases: map[string]*database{},
+		expiring:  map[*Session]expiry{},
+		hubs:      map[hubKey]*hub{},
+		reported:  map[uint64]*session.Parameters{},
+		controls:  map[string]*session.Statement{},
+		variants:  map[ownVariant]*session.Statement{},
+		paused:    map[string]bool{},
+		forecast:  forecast{written: map[watchedChange]*lastWrites{}},
+		claimant:  rand.Text()[:13], tokens: newTokens(),
+	}
+	r.applyQuotas()
+	return r
+}
+
+// Reconfigure changes the settings for all work from now on.
+func (r *Relay) Reconfigure(cfg Config) {
+	r.cfg = cfg
+	r.applyQuotas()
+}
+
+// SetView tells the relay how the cluster stands.
+func (r *Relay) SetView(v control.View) {
+	r.now = r.world.Now()
+	if v.Epoch != r.view.Epoch {
+		r.readAllWithheld()
+	}
+	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster
+	if otherCluster {
+		r.leaveCluster()
+	}
+	newEpoch := otherCluster || v.Epoch != r.view.Epoch
+	r.view, r.usage.at = v, -reportEvery
+	if newEpoch {
+		r.enterEpoch()
+	}
+	r.setVoters()
+	r.claimPIDs()
+	r.openGate()
+}
+
+// enterEpoch gives up everything that came from the old primary's history.
+func (r *Relay) enterEpoch() {
+	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
+	r.counters.Epochs++
+	r.beginTimeline()
+	r.frontier.NewEpoch()
+	r.visibleInNewEpoch()
+	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
+	r.dropFeed()
+	r.forgetGenerations()
+	r.changeOver()
+	r.seals.newEpoch()
+	r.yielding, r.tables.kept = false, nil
+}
+
+// snapshot copies a list that the caller's loop will change.
+func snapshot[T any](list []T) []T { return append([]T(nil), list...) }
+
+// serving reports whether a request that has arrived may be sent. A lease that
+// is live after the request's arrival proves that no commit had been
+// acknowledged elsewhere by then, so the answer cannot be stale, however late,
+// unless this host's clock has stood still. Its round rules that out.
+func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
+
+// holding reports whether new transactions in a database must wait.
+func (r *Relay) holding(db *database) bool { return r.view.Draining || r.isPaused(db) }
+
+func (r *Relay) isPaused(db *database) bool {
+	return len(r.paused) > 0 && (r.paused[""] || r.paused[db.name])
+}
+
+// openGate lets everyone who waits for a primary look again.
+func (r *Relay) openGate() { wakeAll(&r.gated) }
+
+// Turn ends a round of input. It hands out backends and fires timers, and
+// returns how long the relay can do without another call.
+func (r *Relay) Turn() time.Duration {
+	r.now = r.world.Now()
+	if r.now >= r.nextSweep {
+		elapsed := r.now - (r.nextSweep - sweepEvery)
+		r.nextSweep = r.now + sweepEvery
+		r.starvation.note(elapsed, r.now)
+		r.sweep(elapsed)
+	}
+	if len(r.rounds.withholding) > 0 {
+		r.releaseConfirmed() // the lease may have run out, or the backend been given up
+	}
+	r.endExposures()
+	wakeAll(&r.yielded)
+	r.tendHubs()
+	r.tendReplays()
+	r.routeStale(false)
+	r.unblockStacks()
+	r.tendDelegates()
+	r.schedule()
+	r.report()
+	r.followCommits() // after the report, which must show the writers as wanting backends
+	sleep := min(r.nextSweep-r.now, r.askFrontier(), r.sendRound())
+	if r.hubNews || r.delegates.news || len(r.yielded) > 0 {
+		return 0
+	}
+	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() || r.view.Draining {
+		sleep = min(sleep, watchEvery)
+	}
+	if len(r.stale) > 0 {
+		sleep = min(sleep, r.frontier.UntilRipe(r.now))
+	}
+	return sleep
+}
+
+// sweep enforces the deadlines.
+func (r *Relay) sweep(elapsed time.Duration) {
+	if !r.serving() && r.now > r.frontier.Heard()+r.holdLimit()-time.Second {
+		r.abandonSilentPrimary()
+	}
+	r.pinWaiters = 0
+	for i := len(r.active) - 1; i >= 0; i-- {
+		if i < len(r.active) {
+			s := r.active[i]
+			s.guarded(func() {
+				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == forInput {
+					s.shelve()
+					s.leaveAfterPreparing()
+				}
+			})
+		}
+	}
+	if r.serving() {
+		r.openGate()
+	}
+	r.tendTimeline()
+	r.tendVoters()
+	r.tendReach()
+	r.fenceLeftovers()
+	r.pingHolders()
+	r.stopWastedReads()
+	r.tendPools()
+	r.warmSuccessor()
+	r.tendCatalogs()
+	r.liftIdleTimeouts()
+	r.refreshClasses()
+	r.expire()
+}
+
+// abandonSilentPrimary stops waiting for replies from a primary that has had no
+// lease for most of the hold. Idle connections stay, in case it comes back.
+func (r *Relay) abandonSilentPrimary() {
+	for _, b := range snapshot(r.backends) {
+		if b.queue.len() > 0 {
+			b.lose(nil)
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package relay
+
+import (
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/effects"
+)
+
+var errRoleRenamed = errStateLost(replay.SessionSettings, "a role that it had taken has been renamed")
+
+// endRenamedRoles follows a change of the catalog. A session's role goes to the next backend by its name, which may now be another's.
+func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
+	former := db.analyzer.RolesRenamedSince(before)
+	if former == nil {
+		return
+	}
+	for _, s := range r.sessions {
+		for _, setting := range identity {
+			if name, has := s.settings.Get(setting); has && s.class.db == db && s.doom == nil && former.Has(name) {
+				if s.doom = errRoleRenamed; s.w == nil {
+					s.becameIdle()
+				}
+			}
+		}
+	}
+}

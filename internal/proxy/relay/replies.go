@@ -1,0 +1,303 @@
+package relay
+
+import (
+	"strconv"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// reply takes a reply to one of the session's messages, other than an error, a
+// notice or a ReadyForQuery.
+func (s *Session) reply(e *expect, msg []byte) {
+	if e.reads == firstColumns {
+		msg = asFirstDescribed(e.st, msg)
+	}
+	if e.role != client {
+		s.read(e, msg)
+		return
+	}
+	w, b := s.w, s.backend
+	if e.lock != nil {
+		msg = e.lock.hear(msg)
+	}
+	switch msg[0] {
+	case wire.DataRow, wire.CopyData, functionCallResponse:
+		w.noteRows()
+		fallthrough
+	case wire.CommandComplete, wire.PortalSuspended:
+		w.noteReplyTo(e)
+	}
+	if e.values != 0 {
+		s.noteValues(e, msg, msg[0] == wire.DataRow)
+	}
+	if s.pass(msg, false); s.backend != b {
+		return // a replay has diverged
+	}
+	switch msg[0] {
+	case wire.DataRow:
+		w.sawRow = true
+	case wire.CommandComplete:
+		if w.sawRow {
+			w.sawRow = false
+			s.noteShown(e.fx)
+		}
+		w.notePortalOver(e.name)
+		w.out.MarkTag(len(msg))
+		w.before = risks{w.flags, w.commit.Risk()}
+		w.noteCompleted(e, msg)
+		s.executed(e)
+	case wire.PortalSuspended:
+		s.noteSuspended(e)
+		w.noteCompleted(e, msg)
+		s.executed(e)
+	case functionCallResponse:
+		s.executed(e)
+	case wire.CloseComplete:
+		s.noteUseOfLent(nil)
+	case wire.CopyInResponse:
+		if s.copiedAhead(e) || s.deliver() {
+			w.copying, w.drain = true, true
+			w.journal.BeginCopy()
+			w.awaited.forget()
+			s.wake()
+		}
+	}
+}
+
+const functionCallResponse = 'V'
+
+// read takes what the proxy asked for from the reply to a message of its own.
+func (s *Session) read(e *expect, msg []byte) {
+	w, row := s.w, wire.Body(msg)
+	if kind := msg[0]; e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+		s.described(e, s.backend.types, msg)
+	} else if e.reads == cursorRows {
+		w.holdings.cursor.take(msg)
+		return
+	} else if e.reads == requestEnded && kind == wire.CloseComplete {
+		s.requestEnded(wire.InBlock)
+	} else if kind != wire.DataRow {
+		return
+	}
+	switch row.Uint16(); e.reads {
+	case settingValue:
+		s.gotValues(e.name, &row)
+	case privilegedValue:
+		s.gotPrivileged(e.name, row.Value())
+	case roleOIDs:
+		s.gotRoles(&row)
+	case roleTaken:
+		s.gotRoleTaken(e.name, row.Value())
+	case assignedSettings:
+		s.gotUnnamed(e.role, row.Value())
+	case settingSource:
+		s.gotSource(e, &row)
+	case sequenceValue:
+		s.gotSequence(e.oid, row.Value())
+	case sequenceAndLastval:
+		s.gotSequence(e.oid, row.Value())
+		s.gotSequence(session.Lastval, row.Value())
+	case markerWritten:
+		w.commit.Logged = true
+	case transactionFacts:
+		s.gotFacts(*e, &row)
+	case configLoadTime:
+		s.gotLoadTime(e.st, row.Value())
+	case reloadHeeded:
+		s.heededReload(e.oid, row.Value())
+	case schemaClosed:
+		s.backend.plans.schemas.gotClosed(row.Value())
+	case signalRights:
+		w.targets.gotRights(&row)
+	case parseSettings:
+		gotParseSettings(e.st, &row)
+	case statementList:
+		s.gotStatements(row.Value())
+	case countersReset:
+		s.resetStandbys(&row)
+	case timeLimited:
+		w.timed = true
+	case changedNames:
+		w.schema.gotNames(row.Value())
+	case cursorScrolls:
+		w.holdings.cursor.gotScrolls(&row)
+	case rewrittenRows:
+		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
+	case outputSetting:
+		w.holdings.gotShown(e.name, row.Value())
+	case locksListed:
+		s.gotLocks(e, &row)
+	case holdings:
+		s.backend.temp.got(row)
+		w.gotHoldings(&row)
+	case holdingsOfText:
+		s.gotWhatTextHolds(e.role, &row)
+	case channelsAfterText:
+		w.holdings.text.mirror.got(s, row.Value())
+	case modulesBeforeText, modulesAfterText, seedSown, seedSampled, seedRestored:
+		w.holdings.text.watch.read(s, e.reads, &row)
+	}
+}
+
+// notice takes a NoticeResponse that came while the backend worked on e.
+func (s *Session) notice(e *expect, msg []byte) {
+	w := s.w
+	switch code := string(wire.Field(msg, 'C')); {
+	case string(wire.Field(msg, 'R')) == "SyncRepWaitForLSN":
+		// Someone has cut the wait for standbys short, so the commit is not safe yet.
+		if w.commit.Run(replay.Risk{Barrier: true}); e.role == epilogue {
+			w.epilogue = failed
+		}
+	case w.targets != nil && s.askedForSignal(msg):
+	case code == codeAdminShutdown, code == codeCrashShutdown:
+		s.backend.warned = true // the connection is about to end, and that is no part of the reply
+	case e.role == closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
+		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
+	case e.role == closing && code != codeNoBlock:
+		s.commitNotice(msg)
+	case e.role == client && (e.lock == nil || e.lock.hear(msg) != nil):
+		b := s.backend
+		w.noteRows()
+		w.noteReplyTo(e)
+		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.asked > 0) {
+			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
+		}
+	}
+}
+
+// failedOn takes the error that the backend gave for e.
+func (s *Session) failedOn(e *expect, msg []byte) {
+	w := s.w
+	code := wire.Field(msg, 'C')
+	w.copying, w.drain, w.cutShort = false, true, w.cutShort || string(code) == codeCanceled
+	switch {
+	case e.role == epilogue:
+		w.epilogue = failed
+		s.noteDenied(code)
+		return
+	case e.role == optional:
+		if e.reads == sequenceValue || e.reads == sequenceAndLastval {
+			s.missedSequence(e.oid, code)
+		}
+		if e.reads == sequenceAndLastval {
+			s.missedSequence(session.Lastval, code)
+		}
+		return
+	case w.erred:
+		return // the proxy's own, behind a failed Query
+	case e.reads == cursorRows && string(code) == codeCanceled && !w.cancelled(): // no timeout applies where the commit reads them
+		s.declareAgain()
+		return
+	case s.splitTrain():
+		return
+	case w.ahead > 0:
+		s.diverged()
+		return
+	}
+	if (w.replica || w.seat.shared()) && worthRetrying(code) {
+		w.distrust = w.distrust || string(code) == codeReadOnly
+		s.rerunAlone()
+		return
+	}
+	w.holdings.rewritten, w.holdings.shown = nil, nil
+	if w.commit.Fail(); mayQuoteValue(code) {
+		w.noteRows()
+	}
+	if e.role != loan {
+		w.assumeLateDraw()
+	}
+	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == closing // a deferred trigger may have drawn
+	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
+	if string(code) == codeCanceled {
+		w.overran = w.timed || s.madeWay()
+	}
+	position, placed := errorPosition(msg)
+	mistake := placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 // in the text: none of it ran
+	if len(e.fx) > 0 && string(code) != codeFailedBlock {
+		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
+		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
+			s.noteMade(e, st)
+		}
+		if !mistake || len(wire.Field(msg, 'W')) > 0 {
+			s.noteFailed(&e.fx[0], msg)
+		}
+		s.keepNamesBefore(len(e.fx))
+	}
+	s.statements.Undo(int(e.undo))
+	w.delta.Truncate(int(e.changes)) // the rest were skipped
+	if e.role == closing {
+		// The marker's error is the commit's, and a failed commit has no tag.
+		if w.commitsQuery() {
+			w.out.DropTag()
+		}
+		w.backendBlock = toRollBack
+	} else if w.overran && w.commitsQuery() {
+		w.out.DropTag()
+	}
+	if e.role == support {
+		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
+	}
+	if mistake && e.fx[0].Flags&effects.Opaque != 0 {
+		w.flags = w.before.flags
+		w.commit.NotRun(w.before.Risk)
+	}
+	switch unkept := w.values.Failed(string(code)); {
+	case e.reads == refusal:
+		told := s.report(s.forRequest(w.refusal))
+		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
+			w.endBlockBy(w.refusal)
+		}
+	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
+		told := s.forRequest(errNotRunAgain)
+		if msg = told.Append(nil); !s.rollbackUndoesAll() {
+			_ = s.report(told)
+		}
+	case string(code) == codeCanceled && w.displacement.signalled && !w.cancelled():
+		msg = s.report(s.forRequest(errDisplaced)).Append(nil)
+	case w.targets != nil && w.targets.refusal != nil:
+		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
+	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error
+		msg = s.report(s.forRequest(errNotReplayed(unkept))).Append(nil)
+	case string(code) == codeFailedBlock:
+		// It names the server's routine, which depends on what the backend has prepared.
+		msg = errFailedBlock.Append(nil)
+	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
+		msg = s.report(s.forRequest(errSequenceLost)).Append(nil)
+	case e.sent == wire.Bind && string(code) == codeProtocol:
+		msg = s.withOwnName(msg, e.name)
+	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
+		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {
+			msg = wire.ReplaceField(msg, 'P', strconv.Itoa(rewritten.PositionBefore(position)))
+		}
+	case placed && e.sent == wire.Query && (w.shift > 0 || w.rewritten != nil):
+		if w.rewritten != nil {
+			position = w.rewritten.PositionBefore(position)
+		}
+		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
+	}
+	w.refusal, w.rebegun = nil, false
+	w.out.Add(msg)
+	w.out.KeepTag()
+	s.heard()
+	s.skipRequest(e.simple)
+}
+
+func errorPosition(msg []byte) (position int, ok bool) {
+	position, err := strconv.Atoi(string(wire.Field(msg, 'P')))
+	return position, err == nil && len(wire.Field(msg, 'C')) == 5
+}
+
+const codeReadOnly = "25006"
+
+// worthRetrying reports whether a read's error may be due to the standby, or
+// to the reads ahead of it, and not to the statement.
+func worthRetrying(code []byte) bool {
+	switch string(code[:min(2, len(code))]) {
+	case "0A", "25", "26", "40", "53", "55", "58", "72", "XX":
+		return true
+	}
+	return false
+}

@@ -1,0 +1,186 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"holdfast/internal/proxy/outbox"
+)
+
+var bothProtocols = [...][]byte{simpleQuery(insertRow), runs(insertRow)}
+
+// sendInBlock returns a client whose write is on its way to a backend, and is checkpointed so.
+func sendInBlock(t *testing.T, request []byte) (*simulation, *keptClient) {
+	w := newSimulation(t, 1, 2)
+	c := w.newClient().keep()
+	w.want("a first write", c.query(insertRow)+c.query("begin"), "")
+	c.s.Receive(request)
+	w.playUntil(func() bool { return c.s.w.pending > 0 })
+	c.checkpoint()
+	return w, c
+}
+
+func TestASuccessorRunsNothingAgainBeforeTheFence(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		first := c.s.backend.id.PID
+		c.inherit()
+		w.playUntil(func() bool { return c.s.w.started })
+		for _, s := range w.servers {
+			w.want("the first run's backend lives", s.id.PID == first && !s.dead, false)
+		}
+		w.want("the answer", c.answer(), "")
+	}
+}
+
+func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
+	const hang = time.Minute
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		c.inherit(func(in *Inherited) { in.stillFor = hang })
+		c.inherit()
+		w.want("the agent is asked about all of the hang", c.s.kept.heir.doubt.Unwatched > hang, true)
+		w.want("the answer", c.answer(), "")
+	}
+}
+
+func TestAWriteThatMayHaveBeenTerminatedIsNotRunAgain(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		c.inherit(func(in *Inherited) { in.unwatched = true })
+		c.inherit()
+		w.want("the answer", c.answer(), codeSerialization)
+	}
+}
+
+func TestACancelWaitsForItsSessionToArrive(t *testing.T) {
+	for _, request := range bothProtocols {
+		for after, want := range map[time.Duration]string{time.Millisecond: codeCanceled, -time.Millisecond: ""} {
+			cancel := func(c *keptClient) {
+				began := c.s.w.began
+				c.w.now += time.Second
+				c.inherit(func(in *Inherited) { c.w.relay.CancelBegunBy(in.Key, began+after) })
+			}
+			w, c := sendInBlock(t, request)
+			cancel(c)
+			w.want("the answer to what was sent", c.answer(), want)
+
+			w = newSimulation(t, 1, 2)
+			c = w.newClient().keep()
+			w.relay.Pause("")
+			c.s.Receive(request)
+			c.checkpoint()
+			cancel(c)
+			w.relay.Resume("")
+			w.want("the answer to what had waited", c.answer(), want)
+		}
+	}
+}
+
+func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
+	for _, request := range bothProtocols {
+		w := newSimulation(t, 1, 2)
+		c, hold := w.newClient().keep(), w.relay.cfg.Hold
+		w.crash()
+		w.wait(hold)
+		c.s.Receive(request)
+		for range 2 {
+			w.wait(hold * 35 / 100)
+			c.checkpoint()
+			c.inherit()
+		}
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold * 3 / 10)
+		w.want("at the limit", c.answer(), codeNoPrimary)
+	}
+}
+
+func TestTheTimeBeforeAnOutageCountsAcrossWorkers(t *testing.T) {
+	for _, request := range bothProtocols {
+		w := newSimulation(t, 1, 2)
+		c, hold := w.newClient().keep(), w.relay.cfg.Hold
+		w.wait(hold)
+		w.crash()
+		c.s.Receive(request)
+		c.s.w.began -= hold * 35 / 100 // as if it had been running
+		w.wait(hold * 12 / 100)
+		c.checkpoint()
+		c.inherit()
+		w.wait(hold * 43 / 100)
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold / 10)
+		w.want("at the limit", c.answer(), codeNoPrimary)
+	}
+}
+
+func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.crash()
+	w.now += w.relay.cfg.Hold
+	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
+	w.wait(w.relay.longWait() / 2)
+	w.want("it still waits", c.s.judgesInherited(), true)
+}
+
+func TestAWaitForAnInheritedVerdictRunsOnAcrossWorkers(t *testing.T) {
+	w, c := sendInBlock(t, simpleQuery(insertRow))
+	w.crash()
+	c.inherit()
+	w.wait(w.relay.cfg.Hold / 2)
+	c.checkpoint()
+	c.inherit()
+	w.wait(w.relay.cfg.Hold / 2)
+	w.want("it still waits", c.s.judgesInherited(), false)
+}
+
+func TestIdleTimeRunsOnAcrossWorkers(t *testing.T) {
+	for setting, last := range map[string]string{"idle_session_timeout": readCount, "idle_in_transaction_session_timeout": "begin"} {
+		for _, asksAgain := range []bool{false, true} {
+			w := newSimulation(t, 1, 2)
+			c := w.newClient().keep()
+			c.s.settings.Set(setting, "12s")
+			c.s.eager = eagerSettings{}
+			w.want("the last request", c.query(last), "")
+			for range 3 {
+				c.checkpoint()
+				w.wait(3 * time.Second)
+				c.inherit()
+			}
+			if asksAgain {
+				c.query("")
+			}
+			w.wait(2 * time.Second)
+			w.want(setting+" has ended it early", c.s.closed, false)
+			w.wait(2 * time.Second)
+			w.want(setting+" has ended it", c.s.closed, !asksAgain)
+		}
+	}
+}
+
+func TestASuccessorDoesNotAcknowledgeACommitWithoutItsNotices(t *testing.T) {
+	for defers, want := range map[bool]string{false: "", true: codeOutcomeUnknown} {
+		w, c := sendInBlock(t, simpleQuery(insertRow))
+		w.want("the write", c.answer(), "")
+		c.s.Receive(simpleQuery("commit"))
+		w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
+		c.s.w.defersNotices = defers
+		c.checkpoint()
+		c.s.client = outbox.To(nil) // the worker is dead
+		w.playUntil(func() bool { return w.rows[insertRow] == 2 })
+		c.inherit()
+		w.want("the answer", c.answer(), want)
+	}
+}
+
+func TestAnOutageThatBeginsWhileAWorkerHangsCountsFromThen(t *testing.T) {
+	for _, request := range bothProtocols {
+		w, c := sendInBlock(t, request)
+		hold := w.relay.cfg.Hold
+		w.crash()
+		c.inherit(func(in *Inherited) { in.began, in.stillFor = in.began.Add(-hold/2), hold/2 })
+		w.wait(hold * 4 / 10)
+		w.want("before the limit", len(c.link.out), 0)
+		w.wait(hold / 10)
+		w.want("it still waits at the limit", len(c.link.out) == 0, false)
+	}
+}

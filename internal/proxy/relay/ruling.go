@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"cmp"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/wire"
+)
+
+// findings is what a recovery knows of an interrupted transaction besides its commit's state.
+// After the loss of a backend they come from the session's work, and after a worker's death from its checkpoint.
+type findings struct {
+	replyKnown bool
+	cancelled  bool
+	goesOn     bool        // its request has more statements, which an error skips
+	attempts   int         // to run it again, so far
+	lost       *wire.Error // names session state that is gone
+	bar        *wire.Error // says why it cannot run again
+}
+
+// rule is the decision of both recoveries. failure is nil if the transaction is to be acknowledged, or to run again.
+func (f findings) rule(c *replay.Commit) (action replay.Action, failure *wire.Error) {
+	action = c.Decide(replay.Facts{ReplyKnown: f.replyKnown, StateLost: f.lost != nil, Barred: f.bar != nil, Attempts: f.attempts})
+	switch {
+	case action == replay.Acknowledge:
+	case action == replay.ReportNoReply && f.goesOn:
+		failure = errPartlyDone(errReplyLost)
+	case action == replay.ReportNoReply:
+		failure = errReplyLost
+	case action == replay.ReportUnknown && (c.Covered() || c.Token != 0 && c.Phase() == replay.Unknown):
+		failure = errCommitUnknown
+	case action == replay.ReportUnknown:
+		failure = errEffectUnknown
+	case action == replay.EndSession:
+		failure = f.lost
+	case f.cancelled:
+		failure = errCanceled
+	case action == replay.Abort:
+		failure = cmp.Or(f.bar, errNotReplayed(replay.TooManyAttempts))
+	}
+	return action, failure
+}
+
+// requestGoesOn is for a frozen attempt. A request whose Sync has yet to come may.
+func (w *work) requestGoesOn() bool {
+	if w.live.script.active {
+		return w.live.script.unfinished()
+	}
+	for msg := range wire.Messages(w.journal.In[min(w.live.pos, len(w.journal.In)):]) {
+		if kind := msg[0]; kind == wire.Sync || kind == wire.Execute || kind == wire.Query || kind == wire.FunctionCall {
+			return kind != wire.Sync
+		}
+	}
+	return true
+}

@@ -1,0 +1,270 @@
+package relay
+
+import (
+	"slices"
+	"strconv"
+
+	"holdfast/internal/proxy/schemawatch"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+// This file sends the schema check behind the statements, and takes its answer. Package schemawatch says what that is for,
+// and schemawait.go has the sessions wait for the refresh that it calls for.
+
+var (
+	sqlSchemaCheck        = session.Own(probe.SchemaCheck)
+	sqlFailingSchemaCheck = session.Own(probe.FailingSchemaCheck, oidText)
+
+	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, oidText)
+	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, oidText, oidText)
+
+	sqlDomainCheck        = session.Own(probe.DomainCheck, oidText, oidText, oidText)
+	sqlFailingDomainCheck = session.Own(probe.FailingDomainCheck, oidText, oidText, oidText, oidText)
+
+	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
+)
+
+// schemaChecks is a backend's.
+type schemaChecks struct {
+	schemawatch.Checks
+	left      bool   // a session has left ahead of its check's answer
+	gathering bool   // reads are being sent, and one check will do for all
+	heard     uint64 // the database's news when a statement was last judged there
+}
+
+// needCheck follows a statement that is being executed. A check would take the snapshot after one that does not.
+func (s *Session) needCheck(st *effects.Statement) {
+	w, db := s.w, s.class.db
+	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || isBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
+	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
+		w.flags&effects.Opaque != 0 || s.pin == session.Unnamed { // those keep the backend
+		return
+	}
+	if w.flags&effects.Schema != 0 {
+		w.owesRefresh = true // its own DDL would set a check off
+		return
+	}
+	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
+		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
+		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
+		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Untriggered() // see sendCheck
+		w.owesDomains = true
+		w.noteLateDraw(st)
+	}
+}
+
+func (s *Session) owesCheck() bool { return !s.backend.checks.Sent(s.w.check) }
+
+// putsOffCheck reports whether the check that a request needs is left to the end of its block. Until then the block keeps
+// its backend, with whatever a new definition has left there. But a statement may have gone without a setting, and
+// an error within a savepoint gives the check up. Without the event trigger, any direct DDL would be found that late.
+func (s *Session) putsOffCheck() bool {
+	w := s.w
+	if !s.owesCheck() {
+		return false
+	}
+	if w.own &^= putOffCheck; s.promptChecks > 0 {
+		s.promptChecks--
+		return false
+	}
+	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
+	if w.block && !w.recovered && w.late < willShowLateDraw && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
+		w.own |= putOffCheck
+	}
+	return w.own.has(putOffCheck)
+}
+
+// needCheckFirst is the effects that depend on what earlier statements did, cannot be undone, or would set a check off.
+const needCheckFirst = lasting | effects.ReadsSequence
+
+// checkedBefore has such statements, and a savepoint, wait for a check that was put off. It spares the session's next ones that round trip.
+// If it returns false, the session is waiting, or has left its backend.
+func (s *Session) checkedBefore(stmts []effects.Statement) bool {
+	w := s.w
+	if !w.own.has(putOffCheck) || w.check == 0 || w.status == wire.Failed ||
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&needCheckFirst != 0 || st.Kind == effects.Savepoint }) {
+		return true
+	}
+	s.promptChecks = 100
+	if s.checkSchema(support); !s.caughtUp() || !s.judgedAgain() {
+		return false
+	}
+	w.own &^= putOffCheck
+	return true
+}
+
+// checkSchema sends the check that the session's statements need, and reports whether they needed one.
+func (s *Session) checkSchema(role role) bool {
+	if !s.owesCheck() || s.w.read && s.backend.checks.gathering {
+		return false
+	}
+	if s.w.read {
+		role = optional
+	}
+	s.sendCheck(sqlSchemaCheck, role)
+	return true
+}
+
+// sendCheck has it also look for the changes that only the event trigger would tell, or else for those to domains.
+// Both would keep locks on the catalogs while a block's client is idle. So a block has a refresh at its end for the
+// first, and leaves the second to its end unless a statement may have gone without a setting.
+func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
+	w, b := s.w, s.backend
+	fails, signed, ofDomains := st == sqlFailingSchemaCheck, sqlSignedSchemaCheck, sqlDomainCheck
+	if b.checks.Send(fails); fails {
+		signed, ofDomains = sqlFailingSignedSchemaCheck, sqlFailingDomainCheck
+	}
+	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.block {
+		st, args = signed, append(args, []byte(sign))
+	} else if !w.block || role != support || s.differsInSettings() {
+		if domains := b.domainsToCheck(); domains != nil {
+			st, args = ofDomains, append(args, domains...)
+		}
+		w.owesDomains = false
+	}
+	s.run(st, role, args...).reads = schemaChecked
+}
+
+// domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
+func (b *Backend) domainsToCheck() [][]byte {
+	analyzer, onlyReads := b.class.db.analyzer, true
+	var domains []effects.Domain
+	for _, s := range b.users {
+		if s.w != nil && s.w.owesDomains {
+			onlyReads = onlyReads && s.w.read
+			for _, on := range s.w.relied {
+				domains = analyzer.AppendDomains(domains, on.query)
+			}
+		}
+	}
+	return analyzer.DomainCheckArguments(domains, onlyReads)
+}
+
+// checkReads follows the reads that a backend has been sent together. The last may have stopped
+// short, to wait for some reply. Without a check, those ahead of it would then wait for the agent.
+func (b *Backend) checkReads() {
+	last := b.last()
+	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.drain || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
+		return
+	}
+	if !last.w.open {
+		last.sendCheck(sqlSchemaCheck, optional)
+		last.send(syncMessage, optional)
+	} else if len(b.users) > 1 {
+		last.sendCheck(sqlSchemaCheck, support)
+		last.flush()
+	}
+}
+
+// checkedForCommit comes ahead of the end of a transaction. What a new definition has left in the session can
+// be found out afterwards. But a commit must not stand if the definition went without a setting, and
+// nobody may run behind it meanwhile. So it fails by the check, or else waits for the answer.
+func (s *Session) checkedForCommit(commits bool) bool {
+	w, b := s.w, s.backend
+	if w.owesDomains && !w.owesRefresh && !w.read && w.status != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
+		w.check, w.unchecked = b.checks.Next(), 0
+	}
+	switch {
+	case w.check == 0 || w.status == wire.Failed:
+		return true
+	case s.owesCheck() && commits && s.mayFailByCheck():
+		s.sendCheck(sqlFailingSchemaCheck, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
+		return true
+	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
+		s.checkSchema(closing)
+		return true
+	}
+	s.checkSchema(support)
+	return s.caughtUp() && s.judgedAgain()
+}
+
+// mayFailByCheck reports whether a write needs a check that fails it, which is likely to pass, and may run again if it does not.
+func (s *Session) mayFailByCheck() bool {
+	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
+	w, db, checks := s.w, s.class.db, &s.backend.checks
+	able := w.lone && !w.unstacked && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
+		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
+	return (w.seat.limited() || able && s.differsInSettings()) && checks.heard == db.news() && checks.Settled() && s.vouched() && s.leavesNothing()
+}
+
+func (s *Session) awaitsFailingCheck() bool {
+	return s.w.check != 0 && s.backend != nil && s.backend.checks.Fails(s.w.check)
+}
+
+// news changes whenever the proxy learns of something that will set its backends' checks off.
+func (db *database) news() uint64 { return db.refreshes.Invalidations() + db.changes }
+
+// arm uses up a new backend's first check, which is always true, so that the refresh is over before a statement needs it.
+func (b *Backend) arm() {
+	if db := b.class.db; db.loaded && !db.analyzer.Builtin() {
+		b.checks.Send(false)
+		b.link.Write(firstCheck)
+		*b.queue.push() = expect{sent: wire.Query, role: optional, reads: schemaChecked}
+	}
+}
+
+// differsInSettings reports whether a statement could tell the backend's custom settings from the session's.
+func (s *Session) differsInSettings() bool {
+	b, eager := s.backend, s.eagerSettings()
+	for name, value := range s.settings.Unlike(&b.settings) {
+		if !eager.Has(name) && !s.w.delta.Settled(name) && (value != session.Blank || !b.defined[name]) {
+			return true
+		}
+	}
+	for name := range b.defined {
+		if s.lacks(name) {
+			return true
+		}
+	}
+	return false
+}
+
+// gotCheck takes the row of a check.
+func (b *Backend) gotCheck(msg []byte) {
+	row, db := wire.Body(msg), b.class.db
+	row.Uint16()
+	if b.checks.Answer(); isTrue(row.Value()) {
+		b.invalidate(0)
+	}
+	b.checks.left = false
+	if needed, _ := b.checks.Needed(); !b.replica && !db.refreshes.CoverAll(needed) {
+		// The refresh need not wait for a commit to end, or for a new backend to be confirmed.
+		if len(b.users) == 0 && db.refreshes.Next() <= needed {
+			db.refreshes.Request(effects.Changes{})
+		} else if len(b.users) > 0 && b.users[0].w != nil {
+			b.users[0].needRefresh(needed)
+		}
+		b.r.advance(db)
+	}
+	for i := 0; i < len(b.users); i++ {
+		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.pending == 0 { // a pinned session may be idle
+			if s.wake(); s.backend != b {
+				i--
+			}
+		}
+	}
+}
+
+// checkFailed follows a check that was skipped or, if it ran, has failed. That may have used up the invalidation.
+func (b *Backend) checkFailed(ran bool) {
+	const mostFailures = 1000 // each may leave a setting
+	if b.checks.Miss(ran); ran {
+		b.tainted = b.tainted || b.checks.Failures() > mostFailures
+		b.invalidate(0)
+	}
+}
+
+// invalidate follows a check that has found an invalidation, or check n if that is taken to have.
+func (b *Backend) invalidate(n schemawatch.Check) {
+	b.r.counters.Invalidations++
+	if b.checks.Invalidate(n, b.class.db.refreshes.Next()); b.replica {
+		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+slowestFrontier)
+	}
+	if b.checks.left {
+		b.soiledBy = somebody
+	}
+}

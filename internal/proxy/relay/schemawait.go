@@ -1,0 +1,170 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+
+	"holdfast/internal/proxy/schemawatch"
+	"holdfast/internal/shared/effects"
+)
+
+// An analysis is vouched for on a backend if the catalog has been refreshed for its names since the backend's
+// last invalidation. No transaction is answered, or leaves its backend, on any other.
+
+// somebody stands for a session that has left a backend without its statements having been vouched for.
+var somebody = new(Session)
+
+// vouched reports whether the attempt's analyses hold, as far as the backend has been checked.
+func (s *Session) vouched() bool {
+	db := s.class.db
+	needed, known := s.backend.checks.Needed()
+	return known && !slices.ContainsFunc(s.w.relied, func(on relied) bool {
+		return !db.refreshes.Cover(on.query, needed) || db.needsWholePass(on.query, needed) || db.analyzer.ChangedSince(on.query, on.version)
+	})
+}
+
+// refreshForCheck asks for the refresh that the attempt's analyses need. If it returns false, the session is waiting.
+func (s *Session) refreshForCheck() bool {
+	r, w, b, db := s.r, s.w, s.backend, s.class.db
+	if b.checks.Pending(w.check) && w.unchecked == 0 {
+		r.rejudging = append(r.rejudging, s.park(forReplies)) // it is behind another's read
+		return false
+	}
+	answered := b.checks.Answered(w.check)
+	if w.overran || !answered && w.commit.Failed() && !s.differsInSettings() && !w.plansLate() {
+		s.leaveUnjudged() // the rollback has undone nearly all that it can have done
+		w.check = 0
+		return true
+	}
+	if !answered && w.unchecked == 0 {
+		w.unchecked = db.refreshes.Next()
+	}
+	if !answered && w.plansLate() && !b.checks.Invalidated(w.check) {
+		b.invalidate(w.check) // the worst is assumed
+	}
+	if b.checks.WorthWaiting(&r.frontier, r.visibility.visible, db.refreshes.Next(), r.now) {
+		waiting := s.park(forTask)
+		r.visibility.waiters, r.rejudging = append(r.visibility.waiters, waiting), append(r.rejudging, waiting)
+		return false
+	}
+	needed, _ := b.checks.Needed()
+	s.needRefresh(max(needed, w.unchecked))
+	return true
+}
+
+// needRefresh has the attempt wait for a refresh, unless its names are known as they were at that one or later. It is asked again afterwards.
+func (s *Session) needRefresh(earliest schemawatch.Refresh) {
+	db := s.class.db
+	for _, on := range s.w.relied {
+		needed := db.refreshes.Needed(on.query, earliest)
+		if needed == 0 && db.needsWholePass(on.query, earliest) {
+			needed = db.refreshes.Request(effects.Changes{All: true})
+		}
+		s.w.refreshAfter = max(s.w.refreshAfter, needed)
+	}
+}
+
+// needsWholePass reports whether q may have met a change that nobody has announced, and that a look at its names does not find.
+func (db *database) needsWholePass(q *effects.Query, earliest schemawatch.Refresh) bool {
+	return db.analyzer.Untriggered() && !db.refreshes.CoverAll(earliest) && q.ComputesNames()
+}
+
+// mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come. The
+// statement has its locks by now, so a refresh can stand for that. If not, the backend is paused, or the session has left it.
+func (s *Session) mayPassPart() bool {
+	r, w, db := s.r, s.w, s.class.db
+	if w.check == 0 || w.unchecked == 0 && !s.differsInSettings() {
+		return true
+	}
+	if w.unchecked == 0 {
+		w.unchecked = db.refreshes.Next()
+	}
+	if s.needRefresh(w.unchecked); !r.catalogCurrent(db, w.refreshAfter) {
+		s.backend.pause()
+		r.refreshing, w.partSince = append(r.refreshing, s.backend), cmp.Or(w.partSince, r.now)
+		return false
+	}
+	w.partSince = 0
+	for _, on := range w.relied {
+		if !on.fresh || !db.analyzer.ChangedSince(on.query, on.version) {
+			continue
+		}
+		switch q := s.quick(on.text); {
+		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.read:
+			continue
+		case s.movable() && (q == nil || !anyOf(q.Statements, effects.Outside|effects.SetsSequence)):
+			s.rerunAlone()
+		default:
+			s.fail(errSchemaChanged)
+		}
+		return false
+	}
+	return true
+}
+
+// holdsEnoughUnjudged reports whether a backend that mayPassPart has paused stays so. That has
+// a limit, since the refresh may be waiting for a lock that only the statement's end will free.
+func (s *Session) holdsEnoughUnjudged() bool {
+	r, w := s.r, s.w
+	return w != nil && w.out.Len() >= holdBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
+		!r.catalogCurrent(s.class.db, w.refreshAfter)
+}
+
+// noteEnd follows a ReadyForQuery. It takes down what would be lost while the session waits to be judged, and others run.
+func (s *Session) noteEnd() {
+	w := s.w
+	if w.seat != alone {
+		s.noteParameters()
+	}
+	if w.read && w.check != 0 {
+		s.observeCost()
+		w.shape = nil
+	}
+}
+
+// skipsCheck has a read that is over stop waiting for its check, which is behind a slow one, and reports whether it is such a read.
+func (s *Session) skipsCheck() bool {
+	w := s.w
+	over := w.check != 0 && w.pending == 0 && w.drain && !w.open
+	if over && w.unchecked == 0 {
+		w.unchecked = s.class.db.refreshes.Next()
+		s.needRefresh(w.unchecked)
+		s.r.advance(s.class.db)
+	}
+	return over
+}
+
+// leaveUnjudged is for a session that leaves its backend without waiting to know what its statements were.
+func (s *Session) leaveUnjudged() {
+	b := s.backend
+	if s.w.check == 0 {
+		return
+	}
+	if b.checks.left = b.checks.left || !b.checks.Answered(s.w.check); !s.vouched() {
+		b.soiledBy = somebody
+	}
+	for _, behind := range b.users[slices.Index(b.users, s)+1:] {
+		behind.w.behindLeaver = true
+	}
+}
+
+// mayLeadUnjudged reports whether another session may be sent behind the session's commit.
+func (s *Session) mayLeadUnjudged() bool {
+	checks, n := &s.backend.checks, s.w.check
+	return n == 0 || (checks.Answered(n) || checks.Fails(n)) && s.vouched()
+}
+
+// followsSuspect holds a read until those ahead of it have been judged, and runs it again if one of them never will be.
+func (s *Session) followsSuspect() bool {
+	switch b := s.backend; {
+	case !s.w.read || s.pin != 0:
+		return false
+	case s.w.behindLeaver && b.soiledBy == somebody:
+		s.rerun()
+	case b.users[0] != s && b.users[0].w.check != 0:
+		s.r.rejudging = append(s.r.rejudging, s.park(forReplies))
+	default:
+		return false
+	}
+	return true
+}

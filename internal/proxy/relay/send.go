@@ -1,0 +1,296 @@
+package relay
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+const (
+	oidBool     = 16
+	oidBytea    = 17
+	oidText     = 25
+	oidOID      = 26
+	oidRegclass = 2205
+	oidLSN      = 3220
+
+	// ownPortal keeps the proxy's statements off the client's unnamed portal.
+	ownPortal = session.ReservedPrefix + "portal"
+	// noStatement is never prepared.
+	noStatement = session.ReservedPrefix + "none"
+)
+
+// The proxy's own statements.
+var (
+	sqlBegin             = session.Own("BEGIN")
+	sqlNothing           = session.Own("")
+	sqlBeginPrelude      = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
+	sqlCommit            = session.Own("COMMIT")
+	sqlRollback          = session.Own("ROLLBACK")
+	sqlIsolation         = session.Own("SHOW transaction_isolation")
+	sqlFireDeferred      = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
+	sqlDiscardSequences  = session.Own("DISCARD SEQUENCES")
+	sqlMarker            = session.Own(probe.Marker, oidText)
+	sqlForcedMarker      = session.Own(probe.ForcedMarker, oidText)
+	sqlAsyncMarker       = session.Own(probe.AsyncMarker, oidText, oidLSN)
+	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, oidText, oidLSN)
+	sqlBarrier           = session.Own(probe.Barrier)
+	sqlLimitTime         = session.Own(probe.LimitTime)
+	sqlLiftLimit         = session.Own(probe.LiftLimit)
+	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
+	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
+	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, oidRegclass)
+	sqlLastval           = session.Own(probe.Lastval)
+	sqlHoldings          = session.Own(probe.Holdings)
+
+	syncMessage  = wire.Begin(nil, wire.Sync)
+	flushMessage = wire.Begin(nil, wire.Flush)
+)
+
+// role says whose a message is, and so what becomes of its replies.
+type role uint8
+
+const (
+	client   role = iota // they go to the client
+	support              // they are dropped, but an error is the client's
+	prelude              // an error means that the backend lacks the session's state
+	loan                 // an error means that a write could not borrow its settings, and runs again alone
+	closing              // support for the end of a transaction; an error ends it too
+	epilogue             // it follows the transaction; an error is the proxy's trouble
+	optional             // an error is ignored
+)
+
+// reading says what the proxy wants from the reply to a message of its own.
+type reading uint8
+
+const (
+	nothing reading = iota
+	settingValue
+	settingSource
+	privilegedValue
+	roleOIDs
+	roleTaken
+	assignedSettings
+	moduleLoaded
+	plansDiscarded
+	sequenceValue
+	sequenceAndLastval
+	holdings
+	holdingsOfText
+	channelsAfterText
+	modulesBeforeText
+	modulesAfterText
+	seedSown
+	seedSampled
+	seedRestored
+	locksListed
+	cursorRows
+	cursorScrolls
+	rewrittenRows
+	outputSetting
+	signOfLife
+	changedNames
+	sequencesCleared
+	portalClosed
+	statementClosed
+	blockOpened
+	refusal // its error stands for the attempt's refusal
+	markerWritten
+	timeLimited
+	parseSettings
+	statementList
+	countersFlushed
+	countersReset
+	signalRights
+	transactionFacts
+	configLoadTime
+	reloadHeeded
+	schemaClosed
+	schemaChecked
+	knocked      // on the message that goes ahead of all that an attempt sends
+	requestEnded // on the last message of a request that a replay has not waited for
+
+	barrierDone
+	sampleEnded
+	statementShape
+	firstColumns
+	replicaPosition // on every message of a probe, whose number is in oid
+	transactionOver // on the message whose ReadyForQuery follows a commit
+)
+
+// expect is one message that a backend has yet to answer.
+type expect struct {
+	s      *Session // nil if nobody waits for it any more
+	sent   byte
+	role   role
+	reads  reading
+	facts  probe.Facts
+	simple bool // it is part of running a Query
+	wasted bool // it is a client's part of a read that nobody waits for any more
+
+	undo    int32 // the mark in the session's statements before it
+	changes int32 // the length of the attempt's changes before it
+	oid     uint32
+	values  generated.Ticket // of the statement that it is executing
+
+	name string              // the statement that it prepares, the portal that it executes, or the settings that it reads
+	st   *session.Statement  // the statement that it prepares or describes
+	fx   []effects.Statement // what it executes
+	lock *lockStep           // that it runs, or whose locks it lists
+}
+
+// awaitsReady reports whether only a ReadyForQuery ends the replies.
+func (e *expect) awaitsReady() bool {
+	return e.sent == wire.Sync || e.sent == wire.Query || e.sent == wire.FunctionCall
+}
+
+// send writes a message to the session's backend, and queues what to do with
+// the replies. The result is valid until the next send.
+func (s *Session) send(msg []byte, role role) *expect {
+	s.backend.link.Write(msg)
+	return s.expect(msg[0], role)
+}
+
+// sendAround is send for a message whose body goes on with some of the client's input, or a statement's text.
+func (s *Session) sendAround(head, body, tail []byte, role role) *expect {
+	link := s.backend.link
+	if link.Write(head); s.staysPut(body) {
+		link.Lend(body)
+	} else {
+		link.Write(body)
+	}
+	link.Write(tail)
+	return s.expect(head[0], role)
+}
+
+// forward is send for a message as the client sent it.
+func (s *Session) forward(msg []byte) *expect {
+	if len(msg) < largeMessage {
+		return s.send(msg, client)
+	}
+	return s.sendAround(msg[:1], msg[1:], nil, client)
+}
+
+func (s *Session) expect(kind byte, role role) *expect {
+	w, b := s.w, s.backend
+	s.kept.sentTo(b)
+	e := b.queue.push()
+	*e = expect{
+		s: s, sent: kind, role: role, simple: w.script.active,
+		undo: int32(s.statements.Mark()), changes: int32(w.delta.Len()),
+	}
+	w.pending++
+	if role == client {
+		w.asked++
+	}
+	w.implicit = e.sent == wire.Execute || w.implicit && !e.awaitsReady()
+	if w.open = !e.awaitsReady(); e.sent == wire.Query {
+		b.unnamed = nil
+	}
+	return e
+}
+
+// sendAlone writes messages for which no session waits.
+func (b *Backend) sendAlone(messages []byte, e expect) {
+	b.link.Write(messages)
+	for msg := range wire.Messages(messages) {
+		if e.sent = msg[0]; e.sent == wire.Query {
+			b.unnamed = nil
+		}
+		*b.queue.push() = e
+	}
+}
+
+// flush asks the backend for the replies that it is keeping.
+func (s *Session) flush() {
+	if s.w.open {
+		s.backend.link.Write(flushMessage)
+	}
+}
+
+// endSegment has the backend report its status, and waits for it.
+func (s *Session) endSegment() {
+	if s.w.open {
+		s.send(syncMessage, support)
+	}
+	s.w.drain = true
+}
+
+// sendClose drops a statement ('S') or a portal ('P').
+func (s *Session) sendClose(kind byte, name string, role role) {
+	if e := s.send(s.r.named(wire.Close, kind, name), role); kind == 'S' {
+		e.reads, e.name = statementClosed, name
+	}
+}
+
+// named builds a Close or a Describe.
+func (r *Relay) named(message, kind byte, name string) []byte {
+	r.scratch = wire.End(wire.AppendString(append(wire.Begin(r.scratch[:0], message), kind), name), 0)
+	return r.scratch
+}
+
+// run executes a statement of the proxy's own. Arguments and results are
+// binary. It returns the entry for the rows.
+func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect {
+	if b := s.backend; b.portalLeft {
+		b.portalLeft = false
+		s.send(closeOwnPortal, role).reads = portalClosed
+	}
+	st = s.underPath(st, role)
+	s.ensure(st, role)
+	portal := ownPortal
+	if role == prelude && s.w.borrower == nil {
+		portal = "" // the client has none yet, and this one needs no Close
+	}
+	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portal), st.Alias)
+	m = binary.BigEndian.AppendUint16(append(m, 0, 1, 0, 1), uint16(len(args)))
+	for _, arg := range args {
+		length := uint32(len(arg))
+		if arg == nil {
+			length--
+		}
+		m = append(binary.BigEndian.AppendUint32(m, length), arg...)
+	}
+	s.r.scratch = wire.End(append(m, 0, 1, 0, 1), 0)
+	s.send(s.r.scratch, role)
+	if portal == "" {
+		return s.send(executeUnnamed, role)
+	}
+	s.send(executeOwnPortal, role)
+	s.send(closeOwnPortal, role).reads = portalClosed
+	return s.backend.queue.at(s.backend.queue.len() - 2)
+}
+
+var (
+	executeOwnPortal = wire.End(append(wire.AppendString(wire.Begin(nil, wire.Execute), ownPortal), 0, 0, 0, 0), 0)
+	executeUnnamed   = wire.End(append(wire.Begin(nil, wire.Execute), 0, 0, 0, 0, 0), 0)
+	closeOwnPortal   = wire.AppendText(nil, wire.Close, "P"+ownPortal)
+)
+
+// ownVariant is a statement of the proxy's under one search path.
+type ownVariant struct {
+	st      *session.Statement
+	schemas uint32
+}
+
+// underPath returns the copy of st for the search path that it will most likely run under.
+// The server would plan it again each time that the path leads to other schemas.
+func (s *Session) underPath(st *session.Statement, role role) *session.Statement {
+	const most = 4096
+	key := ownVariant{st, s.backend.schemas}
+	if s.w.borrower != nil && (role == support || role == closing || role == loan && s.w.executed) {
+		key.schemas = s.eager.schemas
+	}
+	if key.schemas == 0 || !bytes.HasPrefix(st.Text, []byte("select")) {
+		return st
+	}
+	if variant := s.r.variants[key]; variant != nil {
+		return variant
+	}
+	return remember(s.r.variants, most, key, st.Copy(uint64(key.schemas)))
+}

@@ -1,0 +1,373 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
+)
+
+// highWater is how much may wait for one socket before its source is paused.
+const highWater = 256 << 10
+
+// Client is someone who has logged in.
+type Client struct {
+	Settings session.Settings // from the startup packet
+	Address  string
+}
+
+// Session is one client connection.
+type Session struct {
+	r       *Relay
+	client  outbox.Client
+	class   *class
+	key     control.CancelKey
+	address string
+	since   time.Duration
+	readyAt time.Duration // when its latest request ended
+	place   time.Duration // since when its client is taken to have waited for that
+	heldAt  time.Duration // since when its input may have waited in the socket, or zero
+
+	preamble preamble
+
+	startup    session.Settings // what RESET returns to
+	settings   session.Settings // as of the last transaction's end
+	eager      eagerSettings
+	told       *session.Parameters // nil until the client has been greeted
+	greeted    *session.Parameters // what it was told then
+	statements session.Statements
+	sequences  session.Sequences
+	seqHome    *Backend // where it last used a sequence
+	listening  *listening
+	cursors    *keptCursors
+	floor      route.Ticket // taken after the primary last told it anything
+	seen       seen
+	largeShape uint64 // of its last read that was too large for a replica
+
+	backend  *Backend
+	pin      session.Holdings // what ties it to its backend between transactions
+	doom     *wire.Error      // ends it at its next request
+	unheard  *Unheard
+	unjudged *unjudged
+	hub      *hub      // set if it is the proxy's own, which listens for others
+	serves   *delegate // set if it is the proxy's own, which reads for another's block
+
+	pinnedAt time.Duration
+	locks    *lockHolder
+	retakes  *lockClaim // set if it is the proxy's own, which takes another's advisory locks again
+
+	w      *work
+	kept   *kept  // nil if it would not outlive the process
+	toDrop int    // bytes still to come of a message that was too large
+	serial uint32 // of its current wait
+	closed bool
+	reader route.Reader
+
+	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
+
+	midRequest   bool  // the client has yet to be sent a ReadyForQuery
+	promptChecks uint8 // how many of its next schema checks may not be put off
+	migrating    bool  // its last transaction changed the schema
+
+	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
+	codeRuns       []uint32 // in order, the shapes and nodes for which it has heeded any reload
+	privateBackend *Backend // the last that it has made unfit for others
+	hiddenOn       *Backend // the one that has run all of its code that can make any setting, if one has
+	hasTempSchema  bool     // it may have made one
+
+	compilesAnew bool // its next transaction takes no function that another session has compiled
+	pinnedBefore bool // see wouldLikeFresh
+	partlyDone   bool // the current request has committed something
+	bereft       bool // it has lost notifications, or whatever a dead worker held for it, even if its doom has come to name another cause
+}
+
+// NewSession returns a session, which does nothing until Start.
+func (r *Relay) NewSession(c *Client) *Session {
+	startup := c.Settings.Only(session.Lasting)
+	return &Session{r: r, address: c.Address, startup: startup, settings: startup.Clone()}
+}
+
+// Start hands the session its connection, on which AuthenticationOk has been sent.
+func (s *Session) Start(link Link, who Identity) {
+	r := s.r
+	r.now = r.world.Now()
+	s.client, s.since, s.class, s.floor = outbox.To(link), r.now, r.join(who), r.frontier.LazyTicket()
+	s.key = r.newKey()
+	r.sessions[s.key] = s
+	r.counters.Logins++
+	switch {
+	case s.hub == nil && r.Clients() > r.cfg.MaxClients:
+		s.end(newError(codeTooMany, "sorry, too many clients already"))
+	case s.hub == nil && r.tight:
+		s.end(r.errNoMemory())
+	case s.startup.Len() > r.cfg.MaxSettings:
+		s.end(errLimit("the number of settings", r.cfg.MaxSettings))
+	default:
+		s.activate()
+		s.wake()
+	}
+}
+
+// Receive takes input from the client.
+func (s *Session) Receive(p []byte) {
+	if s.closed {
+		return
+	}
+	s.r.now = s.r.world.Now()
+	s.r.counters.BytesIn += uint64(len(p))
+	s.kept.received(len(p))
+	dropped := min(len(p), s.toDrop)
+	if p, s.toDrop = p[dropped:], s.toDrop-dropped; len(p) == 0 {
+		return
+	}
+	if s.w == nil {
+		s.activate()
+	}
+	w := s.w
+	if s.noteArrival(len(p)); w.copying {
+		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
+	} else {
+		w.journal.Take(p, !w.refersToInput())
+	}
+	if w.began == 0 && (w.wait != forInput || w.journal.Verifying()) {
+		w.began = s.r.now // it waits for a replay
+	}
+	if w.wait == forInput {
+		s.wake()
+	} else {
+		s.throttle()
+	}
+}
+
+// Drained says that the client has taken its output.
+func (s *Session) Drained() {
+	if s.w == nil {
+		return
+	}
+	s.r.now = s.r.world.Now()
+	if b := s.backend; b != nil && s.w.out.Claim.Ticket == 0 {
+		b.resume()
+	}
+	if s.w.wait == forRoom {
+		s.wake()
+	}
+}
+
+// end sends a FATAL and closes the session.
+func (s *Session) end(e *wire.Error) {
+	if s.closed {
+		return
+	}
+	if s.partlyDone && !aimedAtSession(e.Code) {
+		s.client.Interrupt(s.report(errPartlyDone(e)))
+	}
+	if s.client.End(s.report(withSeverity(wire.SeverityFatal, e))) {
+		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
+	}
+	s.close()
+}
+
+func (s *Session) close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	s.abandon()
+	s.stopListening()
+	s.dropCursors()
+	if s.w == nil || !s.w.pumping {
+		s.shed()
+	}
+	if s.serves != nil {
+		return
+	}
+	delete(s.r.sessions, s.key)
+	delete(s.r.expiring, s)
+	s.class.leave(s.r.now)
+}
+
+// pump runs the session until it has to wait.
+func (s *Session) pump() {
+	w := s.w
+	if w.pumping {
+		return
+	}
+	w.pumping = true
+	s.kept.setRunning(true)
+	s.guarded(s.runSteps)
+	s.kept.setRunning(w.wait == forParser)
+	w.pumping = false
+	switch {
+	case s.closed:
+		s.shed()
+	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.lost == nil && w.portals.empty() && w.params == nil:
+		s.throttle()
+		s.deactivate()
+		s.keepAgain()
+		s.becameIdle()
+	default:
+		s.throttle()
+	}
+}
+
+// runSteps stops after a while, so that no client can keep the others waiting, however costly its requests.
+func (s *Session) runSteps() {
+	const stepsPerLook, slice = 32, 2 * time.Millisecond
+	r, began := s.r, s.r.now
+	for steps := 1; s.w.wait == running && !s.closed; steps++ {
+		if steps%stepsPerLook == 0 && r.world.Now()-began > slice {
+			r.yielded = append(r.yielded, s.park(forRoom))
+			return
+		}
+		s.step()
+	}
+}
+
+// throttle stops reading from a client who is far ahead of the server.
+func (s *Session) throttle() {
+	stop := s.w.wait != forInput && len(s.w.unread()) > highWater
+	s.client.Throttle(stop)
+	s.noteHeld(stop)
+}
+
+// step makes progress or parks the session. It takes a message off the input
+// only when it is done with it, so after any wait it can simply run again.
+func (s *Session) step() {
+	w := s.w
+	switch {
+	case w.copying:
+		s.copyIn()
+		return
+	case w.drain && (w.pending > 0 || s.r.signals.owes(s)):
+		s.park(forReplies)
+		return
+	case w.drain:
+		s.settle()
+		return
+	}
+	s.keepJournal()
+	if s.told == nil {
+		s.greet()
+	} else if s.refusesInherited() {
+		return
+	} else if w.script.active {
+		if !s.raisesLoss(wire.Query) {
+			s.runScript()
+		}
+	} else if msg := s.peek(); msg != nil {
+		s.handle(msg)
+	}
+}
+
+// peek returns the client's next message. Without one it parks the session.
+func (s *Session) peek() []byte {
+	rest := s.w.unread()
+	switch n := wire.Size(rest); {
+	case n < 0:
+		s.end(newError(codeProtocol, "invalid message length"))
+	case n > s.r.cfg.MaxMessage:
+		return s.skipOversized(n, s.r.errOversized())
+	case n > 0 && n <= len(rest):
+		return rest[:n:n]
+	case n >= largeMessage && !s.roomForMessage(n):
+		return s.skipOversized(n, s.r.errNoMemory())
+	case s.w.journal.Verifying() && !s.w.copying:
+		s.verified()
+	default:
+		s.park(forInput)
+	}
+	return nil
+}
+
+func (s *Session) handle(msg []byte) {
+	w := s.w
+	switch kind := msg[0]; {
+	case kind == wire.Terminate:
+		s.terminate()
+	case kind == wire.CopyData, kind == wire.CopyDone, kind == wire.CopyFail, w.skip && kind != wire.Sync:
+		w.pos += len(msg)
+	case s.doom != nil && !s.midRequest:
+		s.end(s.doom)
+	case w.pending == 0 && s.client.Buffered() > highWater:
+		s.park(forRoom)
+	default:
+		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
+			s.beginRequest()
+		}
+		if s.awaitsDelegate(msg) {
+			return
+		}
+		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss(kind) {
+			s.dispatch(msg)
+		}
+	}
+}
+
+func (s *Session) dispatch(msg []byte) {
+	s.noteMessage(msg[0])
+	switch msg[0] {
+	case wire.Query:
+		s.startQuery(msg)
+	case wire.FunctionCall:
+		s.startCall(msg)
+	case oversizedSimple:
+		s.w.script = script{active: true, msg: msg, malformed: s.whyOversized()}
+		s.w.pos += len(msg)
+	case oversizedExtended:
+		s.refuse(s.whyOversized())
+	case wire.Parse:
+		s.parse(msg)
+	case wire.Bind:
+		s.bind(msg)
+	case wire.Describe:
+		s.describe(msg)
+	case wire.Execute:
+		s.execute(msg)
+	case wire.Close:
+		s.closeObject(msg)
+	case wire.Flush:
+		if s.sendAtRequestEnd(); s.caughtUp() && s.mayAnswer() {
+			s.w.pos += len(msg)
+			s.deliver()
+		}
+	case wire.Sync:
+		s.sync(msg)
+	default:
+		s.end(newError(codeProtocol, "invalid frontend message type %d", msg[0]))
+	}
+}
+
+// sync first ends the segment, if there is one, and answers when it comes here again.
+func (s *Session) sync(msg []byte) {
+	w := s.w
+	switch {
+	case w.open && s.joinNext(msg):
+	case w.open && !w.block, w.wrapped(), w.joined > 0:
+		s.commit(nil)
+	case w.open && s.runsAhead(w.pos+len(msg)):
+		s.sendClose('S', noStatement, support)
+		s.runAhead()
+		w.pos += len(msg)
+	case w.open, w.pending > 0:
+		s.sendAtRequestEnd()
+		s.endSegment()
+	case s.mayAnswer() && s.mayEndRequest():
+		w.pos += len(msg)
+		w.skip, w.singly = false, max(0, w.singly-1)
+		s.ready()
+	}
+}
+
+// caughtUp reports whether everything sent has been answered. If not, it asks
+// for the answers, and the current step will run again when they are in.
+func (s *Session) caughtUp() bool {
+	if s.w.pending == 0 {
+		return true
+	}
+	s.flush()
+	s.w.drain = true
+	return false
+}

@@ -1,0 +1,421 @@
+package relay
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// A backend gets all of its session's settings. If those are very many, a statement that runs no code of a user's gets only
+// the custom ones that it names, or that any object of the database reads. A backend never keeps another session's value.
+
+// eagerSettings is the settings that a backend must have for any statement.
+type eagerSettings struct {
+	session.Settings
+	analyzer    *effects.Analyzer // by whose word the others can wait
+	idleTimeout time.Duration
+	context     uint64 // identifies those that can affect how text is parsed
+	planned     uint64 // and those that a plan may hold
+	storing     uint64 // see hashStoring
+	aspects     [aspects]uint64
+	agreed      uint64 // identifies a backend's parameters and the client's that differed only by these
+	schemas     uint32 // identifies the search path, as far as it names schemas that exist
+	isolation   effects.Isolation
+}
+
+func (s *Session) eagerSettings() *eagerSettings {
+	if a := s.class.db.analyzer; s.eager.analyzer != a {
+		idle := s.idleTimeout()
+		eager := s.settings.Only(func(name string) bool {
+			if name == control.IdleSessionTimeout {
+				return idle == 0 // the proxy keeps a valid one, and a backend must not
+			}
+			return !strings.Contains(name, ".") || !a.Inert(name)
+		})
+		eager.Pack()
+		// The server plans a statement again if the path leads to other schemas than
+		// last time. So sessions share statements when theirs lead to the same.
+		parsing, schemas := eager.Only(affectsParsing), uint64(0)
+		if path, has := parsing.Get("search_path"); has {
+			path = a.KnownSchemas(path)
+			parsing.Set("search_path", path)
+			schemas = session.HashPair("search_path", path)
+		}
+		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: hashAspects(&eager, a), schemas: uint32(schemas)}
+		s.eager.storing = hashStoring(&eager)
+		if level, has := eager.Get("default_transaction_isolation"); has && isSnapshot(level) {
+			s.eager.isolation = effects.Snapshot
+		} else if has {
+			s.eager.isolation = effects.ReadCommitted
+		}
+	}
+	return &s.eager
+}
+
+func affectsParsing(name string) bool {
+	switch name {
+	case "search_path", "role", "session_authorization", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations",
+		"client_encoding", "standard_conforming_strings", "backslash_quote", "transform_null_equals", "array_nulls",
+		"lc_monetary", "xmloption":
+		return true
+	}
+	return false
+}
+
+// followSavepoint keeps the changes in step with a savepoint command that has
+// succeeded. SAVEPOINT has left its mark when it was sent.
+func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
+	if w := s.w; st.Kind == effects.Release {
+		w.delta.Release(st.Name, sentAt, w.pending <= 1)
+	} else {
+		w.delta.RollBackTo(st.Name, sentAt)
+		if w.putOffAgain(); !w.delta.Any(session.LentCursors) {
+			s.takeCursorsBack()
+		}
+	}
+}
+
+// notYetBound stands for the Bind of a statement that is only being prepared or described.
+var notYetBound = []byte{}
+
+// settingName returns the name of a setting, which may be a bound value.
+func (s *Session) settingName(set effects.Setting, bind []byte) (name string, known bool) {
+	if set.Param == 0 {
+		return set.Name, true
+	}
+	if len(bind) == 0 {
+		return "", bind != nil
+	}
+	value, _ := boundValue(bind, set.Param)
+	if !effects.IsASCII(value) && !s.reported().Lexing.Verbatim {
+		return "", false // a name is kept in the database's encoding
+	}
+	return set.Prefix + effects.LowerASCII(string(value)), true
+}
+
+// boundValue returns a parameter, counted from 1, or nil if the Bind will fail for lack of it.
+func boundValue(bind []byte, param int) (value []byte, binary bool) {
+	values := parameters(bind)
+	if param > values.Uint16() {
+		return nil, false
+	}
+	for range param - 1 {
+		values.Value()
+	}
+	formats := wire.Body(bind)
+	formats.String()
+	formats.String()
+	for range min(formats.Uint16(), param) {
+		binary = formats.Uint16() != 0
+	}
+	return values.Value(), binary
+}
+
+// boundValues yields all of them, if there is a Bind.
+func boundValues(bind []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if len(bind) == 0 {
+			return
+		}
+		values := parameters(bind)
+		for range values.Uint16() {
+			if !yield(values.Value()) {
+				return
+			}
+		}
+	}
+}
+
+// withBoundScope settles whether a change is local, if a bound value plainly says.
+func withBoundScope(set effects.Setting, bind []byte) effects.Setting {
+	if set.Local || set.LocalParam == 0 || len(bind) == 0 {
+		return set
+	}
+	switch value, binary := boundValue(bind, set.LocalParam); {
+	case binary && len(value) == 1 && value[0] <= 1:
+		set.Local, set.MayBeLocal = value[0] == 1, false
+	case !binary && slices.Contains([]string{"t", "true", "f", "false"}, string(value)):
+		set.Local, set.MayBeLocal = value[0] == 't', false
+	}
+	return set
+}
+
+// noteSettings records the names that a statement may change.
+func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
+	w := s.w
+	if st.Kind == effects.Savepoint {
+		w.delta.Append(session.Savepoint, st.Name)
+	}
+	if w.notePutOff(st); st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
+		w.delta.Append(session.ResetAll, "")
+		w.unreported = true
+	}
+	for _, set := range st.Sets {
+		name, known := s.settingName(set, bind)
+		switch {
+		case !known:
+			w.flags, w.blind = w.flags|effects.Opaque, true
+		case name == "transaction_isolation":
+			w.snapshot = w.snapshot || st.Isolation != effects.ReadCommitted
+		case name == "seed":
+			w.opaque = true
+		case name == "synchronous_commit":
+			w.commit.Run(replay.Risk{Barrier: st.Flags&effects.Writes != 0})
+			fallthrough
+		case name != "" && session.Lasting(name):
+			w.unreported = w.unreported || slices.ContainsFunc(session.ParseTime, func(other string) bool { return strings.EqualFold(name, other) })
+
+			kind := session.Assigned
+			if set = withBoundScope(set, bind); set.Local {
+				kind = session.Localized
+			}
+			w.triggersMaySet = w.triggersMaySet || !set.Local && st.Flags&effects.Writes != 0
+			if set.MayBeLocal {
+				w.delta.Add(session.Unsure, name)
+			}
+			if (set.Local || set.MayBeLocal) && (set.MayBeNull || set.Reset || resetsInCode(set, bind)) {
+				w.delta.Add(session.LocalDefault, name)
+			}
+			if st.Assigns && w.script.active && !w.block {
+				// The text bounds how many repeats there are.
+				w.delta.Append(kind, name)
+			} else if set.Local {
+				w.delta.Add(kind, name)
+			} else {
+				s.assign(name, set.Reset)
+			}
+			if !set.Local && !st.IsSet && (st.RunsCode || !st.SetsSure || set.MayBeNull || resetsInCode(set, bind)) {
+				s.noteSetByCode(name)
+			}
+			if !set.Local {
+				s.noteNumerals(st, set, name, bind)
+			}
+			if name == "session_authorization" {
+				w.delta.Add(kind, "role")
+			}
+		}
+	}
+	if st.Flags&effects.ResetsAll != 0 && st.Kind != effects.DiscardAll {
+		s.notePassedOver()
+	}
+}
+
+// wanted calls want for each of the session's settings that the statements can
+// read, or can change without replacing. It stops and returns true if that is all of them.
+func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
+	stored, computed := s.class.db.analyzer.StoredReads()
+	for i := range stmts {
+		st := &stmts[i]
+		if st.IsLock && st.Flags&effects.Schema == 0 {
+			continue // a loan would take the snapshot
+		}
+		if st.RunsCode || st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
+			return true
+		}
+		if takesSnapshot(st) {
+			if computed {
+				return true
+			}
+			for _, name := range stored {
+				want(name)
+			}
+			stored = nil
+		}
+		if i == 0 && s.onlyReplaces(stmts) {
+			return false
+		}
+		if st.Flags&effects.NeedsBlock != 0 && len(st.Gets) == 0 && len(st.Sets) == 1 && st.Sets[0].Local && st.Sets[0].Param == 0 {
+			continue // SET LOCAL replaces the value, and a loan would take the snapshot
+		}
+		for _, list := range [...][]effects.Setting{st.Gets, st.Sets} {
+			for _, set := range list {
+				name, known := s.settingName(set, bind)
+				if !known {
+					return true
+				}
+				want(name)
+			}
+		}
+	}
+	return false
+}
+
+// onlyReplaces reports whether the statements are SETs that make up a whole transaction.
+func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
+	w := s.w
+	return stmts[0].Assigns && w.script.active && !w.block && !w.executed &&
+		(w.script.sets != nil || len(stmts) == len(w.script.query.Statements)) &&
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !st.Assigns })
+}
+
+// lend gives the backend, in the middle of a transaction, the custom settings
+// that the next statements need.
+func (s *Session) lend(stmts []effects.Statement, bind []byte) {
+	w, b := s.w, s.backend
+	shows := func(st effects.Statement) bool { return st.Shows || st.Flags&effects.Unparsed != 0 }
+	if bind != nil && len(bind) == 0 && !w.block && !w.implicit && !slices.ContainsFunc(stmts, shows) {
+		// Nothing has run yet, and from PostgreSQL 18 a query of the proxy's would
+		// keep the rest of the batch from running outside a block.
+		return
+	}
+	if w.borrower != nil {
+		// Those stacked behind it count on the backend's settings staying as they are.
+		if len(stmts) > 0 && &stmts[0] != w.borrower {
+			if s.borrow(s.neededSettings(stmts, bind)); w.seat.limited() {
+				s.run(sqlLimitTime, support)
+			}
+		}
+		s.claimSequences(stmts, support)
+		return
+	}
+	one := func(name string) {
+		value, has := s.settings.Get(name)
+		switch have, held := b.settings.Get(name); {
+		case !has, held && have == value:
+		case !w.delta.Settled(name):
+			s.set(name, &value, false, support)
+			w.delta.Append(session.Lent, name)
+		case !held && isCustom(name) && !w.delta.Has(session.Lent|session.Changed, name):
+			s.set(name, nil, true, support) // RESET ALL has left it empty, but the backend may not know it
+		}
+	}
+	s.lendBeneath(stmts, bind)
+	if s.wanted(stmts, bind, one) && !w.delta.Stands(session.LentAll, "") {
+		for name := range s.settings.All() {
+			one(name)
+		}
+		w.delta.Append(session.LentAll, "")
+	}
+	s.claimSequences(stmts, support)
+}
+
+// undoesStartup reports whether a statement resets a setting from the startup
+// packet. The backend did not get that packet, and would go back too far.
+func (s *Session) undoesStartup(st *effects.Statement) bool {
+	if s.startup.Len() == 0 {
+		return false
+	}
+	return st.Flags&effects.ResetsAll != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+		_, has := s.startup.Get(set.Name)
+		return set.Reset && has
+	})
+}
+
+// restoreStartup follows a RESET with the values from the startup packet.
+func (s *Session) restoreStartup(st *effects.Statement) {
+	if !s.undoesStartup(st) || !s.w.open && !s.w.block && !s.w.wrapped() {
+		return
+	}
+	for name, value := range s.startup.All() {
+		i := slices.IndexFunc(st.Sets, func(set effects.Setting) bool { return set.Reset && set.Name == name })
+		if i >= 0 {
+			s.setAgain(name, value, st.Sets[i].Local)
+		} else if st.Flags&effects.ResetsAll != 0 && !session.Identity(name) {
+			s.setAgain(name, value, false)
+			s.w.delta.Add(session.Assigned, name)
+		}
+	}
+}
+
+// readSettings asks for the values of the settings that the client may have changed.
+func (s *Session) readSettings(role role) {
+	names := s.r.names[:0]
+	for c := range s.w.delta.Each(session.Assigned) {
+		if !privileged(c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	if role == epilogue {
+		names = s.appendUnsure(names)
+	}
+	s.r.names = names
+	s.readValues(names, role)
+	s.readRoles(role)
+	if s.readSources(role); role == epilogue {
+		s.readUnnamed(role)
+	}
+	for c := range s.w.delta.Each(session.Assigned) {
+		if privileged(c.Name) && role == epilogue {
+			s.set("session_authorization", nil, true, role)
+			s.set("role", nil, true, role)
+			s.readPrivileged(c.Name)
+		}
+	}
+}
+
+// privileged reports whether a role that the session has since taken may be unable to read a setting.
+func privileged(name string) bool {
+	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
+}
+
+// keepChanges makes a committed transaction's changes the session's. held is
+// the backend's settings, if it is still there.
+func (s *Session) keepChanges(held *session.Settings) {
+	w := s.w
+	for c := range w.delta.Each(session.Lent | session.Defaulted | session.Outlasting) {
+		switch c.Kind {
+		case session.Lent:
+			value, _ := s.settings.Get(c.Name)
+			held.Set(c.Name, value)
+		case session.ResetAll:
+			s.resetTo(s.settings.Only(session.Identity))
+			*held = held.Only(session.Identity)
+		case session.Assigned:
+			s.keepSetting(c.Name, held)
+		case session.Defaulted:
+			s.dropSetting(c.Name, held)
+		case session.Listened, session.Unlistened:
+			s.keepListening(c)
+		}
+	}
+	if d := w.script.sets; d != nil {
+		s.keepConstants(d.all, d.list)
+	}
+	if limit := s.r.cfg.MaxSettings; s.settings.Len() > limit && s.settings.Count() > limit {
+		s.doom = errLimit("the number of settings", limit)
+	}
+}
+
+func (s *Session) dropSetting(name string, held *session.Settings) {
+	s.settings.Delete(name)
+	if first, has := s.startup.Get(name); has {
+		s.settings.Set(name, first)
+	}
+	held.Delete(name)
+	s.eager = eagerSettings{}
+}
+
+func (s *Session) keepSetting(name string, held *session.Settings) {
+	if s.w.delta.AtDefault(name) {
+		s.dropSetting(name, held)
+		return
+	}
+	value, _ := s.w.delta.Value(name)
+	if fate := s.w.delta.Fate(name); value == nil || fate == session.Skipped || fate == session.Doubted {
+		return // a conditional change that did not happen, or may not have
+	}
+	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
+		s.eager = eagerSettings{}
+	}
+	if session.Identity(name) {
+		s.keepRole(name, *value, held)
+	}
+	exact := s.exactValue(name, *value)
+	if held.Set(name, exact); session.Lasting(name) {
+		s.settings.Set(name, exact)
+	}
+}
+
+// assign notes a change that may outlast the transaction. A custom setting stays the session's own after a RESET, as ”.
+func (s *Session) assign(name string, reset bool) {
+	if s.w.delta.Add(session.Assigned, name); !strings.Contains(name, ".") && !session.Identity(name) && !s.startup.Has(name) {
+		s.w.delta.NoteReset(name, reset)
+	}
+}

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/proxy/route"
+)
+
+func (c simpleClient) prepare(text string) string {
+	c.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: text}, &pgproto3.Sync{}))
+	c.w.want("the answer to "+text, c.answer(), "")
+	return c.s.statements.Get([]byte("s")).Alias
+}
+
+func TestSessionsShareAStatementUnlessItCouldMeanSomethingElse(t *testing.T) {
+	for _, test := range []struct {
+		text, setting string
+		shared        bool
+	}{
+		{"select n from t where n = $1", "timezone", true},
+		{"select n from t where n = $1", "role", true},
+		{"select n, 'draft' from t", "timezone", true},
+		{"select n from t where n > '2020-01-01'", "timezone", false},
+		{"select n from t where n > '2020-01-01'", "role", true},
+		{"select n from t where n = $1", "transform_null_equals", false},
+		{"select n from unknown_view", "role", false},
+	} {
+		w := newSimulation(t, 1, 4)
+		first, second := w.newClient(), w.newClient()
+		second.s.settings.Set(test.setting, "other")
+		second.s.eager = eagerSettings{}
+		w.want(fmt.Sprint(test), first.prepare(test.text) == second.prepare(test.text), test.shared)
+	}
+}
+
+func TestAClientsParseCostsNeitherAPlanNorThePrimaryAnything(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	first, second := w.newClient(), w.newClient()
+	alias := first.prepare(readCount)
+	b := w.relay.backends[len(w.relay.backends)-1]
+	warm := b.statements[alias]
+	second.prepare(readCount)
+	w.want("the backend is a replica's, and has the statement", b.replica && warm != nil, true)
+	w.want("it has the second client's beside it", b.unnamed, second.s.statements.Get([]byte("s")))
+	w.want("the statement that it had", b.statements[alias], warm)
+	for _, other := range w.relay.backends {
+		w.want("the primary has either", !other.replica && (other.unnamed != nil || other.statements[alias] != nil), false)
+	}
+}
+
+func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	first := w.newClient()
+	alias, db := first.prepare(readCount), first.s.class.db
+	b := w.relay.backends[len(w.relay.backends)-1]
+	replaced := func() bool {
+		had := b.statements[alias]
+		w.newClient().prepare(readCount)
+		return b.statements[alias] != had
+	}
+	var silent route.Frontier // its ticket is one that no answer covers yet
+	for range 1 << 16 {
+		silent.Ticket()
+		silent.Sent(0)
+	}
+	db.changes++
+	db.replicas.Follow(db.state(), &silent)
+	w.want("it is replaced after a change", replaced(), true)
+	w.want("and again, since the replica may have lacked that", replaced(), true)
+	db.replicas.ForgetPosition()
+	for range 3 {
+		w.relay.tendCatalogs()
+		replaced()
+	}
+	w.want("it is replaced once the change is everywhere", replaced(), false)
+}
+
+func (c simpleClient) call() {
+	c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+	c.w.want("the answer to a Bind", c.answer(), "")
+}
+
+func TestACopyIsReplacedOnlyForSettingsThatItsPlanMayHold(t *testing.T) {
+	for setting, replaced := range map[string]bool{
+		"extra_float_digits": true, "enable_indexscan": true, "of_a_later_version": true,
+		"application_name": false, "lock_timeout": false, "app.tenant": false, "timezone": false,
+	} {
+		w := newSimulation(t, 1, 4)
+		first, second := w.newClient(), w.newClient()
+		alias := first.prepare(readCount)
+		second.prepare(readCount)
+		first.call()
+		b := w.relay.backends[len(w.relay.backends)-1]
+		replaces := func() bool {
+			const mark = 1 << 40
+			b.statements[alias].since = mark
+			second.call()
+			return b.statements[alias].since != mark
+		}
+		second.s.settings.Set(setting, "1000")
+		second.s.eager = eagerSettings{}
+		w.want(setting+" has it replaced", replaces(), replaced)
+		w.want(setting+" has it replaced again", replaces(), false)
+	}
+}
+
+func TestNoReadCountsOnAParseThatMayBeSkipped(t *testing.T) {
+	w := newSimulation(t, 1, 4)
+	first, second := w.newClient(), w.newClient()
+	alias := first.prepare(readCount)
+	second.prepare(readCount)
+	first.call()
+	b := w.relay.backends[len(w.relay.backends)-1]
+	for _, c := range []simpleClient{first, second} {
+		c.s.settings.Set("work_mem", "1000")
+		c.s.eager = eagerSettings{}
+	}
+	had := b.statements[alias].planning
+	first.s.Receive(encode(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+	for range 1000 {
+		if b.statements[alias].planning == had {
+			w.turn(0.1)
+		}
+	}
+	p, st := b.statements[alias], second.s.statements.Get([]byte("s"))
+	w.want("it serves another before the server has parsed it", p.serves(st, p.planning), false)
+	w.want("the answer", first.answer(), "")
+	w.want("it does afterwards", p.serves(st, p.planning), true)
+}

@@ -1,0 +1,100 @@
+package relay
+
+import (
+	"slices"
+
+	"holdfast/internal/proxy/pool"
+)
+
+// stackable reports whether the request may share a backend. Its cost may have changed while it was queued.
+func (w *work) stackable() bool { return w.mayShare(w.replica) && w.shape.Quick() }
+
+// mayShare is false on the primary for a read that calls a function. One that leaves a stack
+// still runs there in its turn, and by then the function may have been made to write.
+func (w *work) mayShare(onReplica bool) bool { return w.short && (onReplica || !w.callsCode) }
+
+// attachAndStack gives a backend to a request, and if that is a short read to others that
+// are waiting anyway. They go out in one write and come back in few.
+func (r *Relay) attachAndStack(s *Session, b *Backend) {
+	b.checks.gathering = b.Line.Waiting() > 0
+	r.attach(s, b, alone)
+	for last := b.last(); last != nil && b.takesRead(last); last = b.last() {
+		next := r.sched.Behind(&b.Backend, pool.BehindReads)
+		if next == nil {
+			break
+		}
+		if len(b.users) == 1 {
+			r.watchStack(b)
+		}
+		last.w.seat = amongReads
+		r.counters.Stacked++
+		r.attach(sessionOf(next), b, amongReads)
+	}
+	if b.checkReads(); b.replica {
+		b.endStack()
+	}
+}
+
+func (r *Relay) watchStack(b *Backend) {
+	if !slices.Contains(r.stacks, b) {
+		r.stacks = append(r.stacks, b)
+	}
+}
+
+// takesRead reports whether a read may go behind all that the backend has been sent.
+func (b *Backend) takesRead(last *Session) bool {
+	w := last.w
+	return len(b.users) < b.r.cfg.StackDepth && w.stackable() && w.drain && !w.open && b.cancels == 0 && !b.private
+}
+
+// markStart sends a Sync ahead of a read that is too costly to stack, if others
+// are queued. Its answer bears the round trip, so the read is timed without it.
+// Otherwise a busy server would make every shape look slow, and stay busy for want of stacks.
+func (b *Backend) markStart(s *Session) {
+	if w := s.w; w.read && !w.shape.Quick() && b.queue.len() == 0 && b.Line.Waiting() > 0 {
+		b.sendAlone(syncMessage, expect{role: support})
+	}
+}
+
+// observeCost tells the scheduler how long the attempt kept its backend.
+func (s *Session) observeCost() {
+	if w := s.w; w.shape != nil {
+		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.shared()); w.read && w.journal.Told() {
+			w.shape.Unstack() // its result was too large to hold
+		}
+	}
+}
+
+// unblockStacks moves reads from behind one that is slow, or has a slow reader.
+func (r *Relay) unblockStacks() {
+	for i := 0; i < len(r.stacks); {
+		b := r.stacks[i]
+		if b.State == pool.Busy && b.queue.len() > 0 && len(b.users) > 0 {
+			if !b.paused && !b.Blocked(r.now) {
+				i++
+				continue
+			}
+			b.evict()
+		}
+		r.stacks = slices.Delete(r.stacks, i, i+1)
+	}
+}
+
+// evict reruns elsewhere every read but the one that the backend is working on.
+func (b *Backend) evict() {
+	paused, running := b.paused, b.queue.front().s
+	for _, s := range snapshot(b.users) {
+		if s != running && s.backend == b && s.w.read && !s.skipsCheck() {
+			b.r.counters.Evicted++
+			w := s.w
+			w.unstacked, w.evicted, w.missed = w.unstacked || w.evicted, true, w.fresh
+			s.rerun()
+		}
+	}
+	if running != nil && running.backend == b && running.splitTrain() {
+		return
+	}
+	if paused && running != nil {
+		b.pause()
+	}
+}

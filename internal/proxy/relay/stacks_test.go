@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/shared/effects"
+)
+
+// As after a failover, when a backend must describe each statement that it lacks before it is bound.
+func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	var clients []simpleClient
+	for i := range 12 {
+		c := w.newClient()
+		if i%3 == 2 {
+			c.s.settings.Set("transform_null_equals", fmt.Sprint(i)) // so it has a copy of its own
+			c.s.eager = eagerSettings{}
+		}
+		c.prepare(readCount)
+		clients = append(clients, c)
+	}
+	postgres, err := effects.NewAnalyzer(bytes.Replace(testCatalog, []byte(`"UTF8":true`), []byte(`"Builtins":"count","UTF8":true`), 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	clients[0].s.class.db.analyzer = postgres // the built-in database has no checks
+	for range 50 {
+		clients[0].call() // until it is known to be short
+	}
+	stopped := 0
+	for range 5 {
+		for i, c := range clients {
+			if st := c.s.statements.Get([]byte("s")); i%3 == 2 {
+				st.Checked--
+				for _, b := range w.relay.backends {
+					if p := b.statements[st.Alias]; p != nil {
+						p.doubted = true
+					}
+				}
+			}
+			c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+		}
+		for range 200 {
+			w.turn(0.3)
+			for _, b := range w.relay.backends {
+				if len(b.users) > 1 && b.last().w.checking != nil {
+					stopped++
+					w.want("a read ahead has no check", b.users[0].owesCheck(), false)
+				}
+			}
+		}
+		for _, c := range clients {
+			w.want("the answer", c.answer(), "")
+		}
+	}
+	w.want("a stack stopped short", stopped > 0, true)
+}

@@ -1,0 +1,73 @@
+package relay
+
+import "holdfast/internal/shared/wire"
+
+// A step is what a check says must happen before statements are sent. Checks only answer, and take acts.
+type step struct {
+	kind  stepKind
+	until wait        // of a wait
+	needs needs       // that a restart adds to the transaction's
+	err   *wire.Error // of a refusal
+}
+
+type stepKind uint8
+
+const (
+	proceed stepKind = iota
+	waitFor
+	restart          // on another backend
+	restartAsWrite   // at once, on the primary
+	restartUnstacked // at once, on a backend of its own
+	refuse           // the statement
+	giveUp           // the transaction
+)
+
+func waitUntil(event wait) step     { return step{kind: waitFor, until: event} }
+func restartWith(more needs) step   { return step{kind: restart, needs: more} }
+func refuseWith(e *wire.Error) step { return step{kind: refuse, err: e} }
+func giveUpWith(e *wire.Error) step { return step{kind: giveUp, err: e} }
+
+// take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
+func (s *Session) take(next step) bool {
+	switch next.kind {
+	case proceed:
+		return true
+	case waitFor:
+		if next.until == forReplies {
+			return s.caughtUp()
+		}
+		s.park(next.until)
+	case restart:
+		s.restart(next.needs)
+	case restartAsWrite:
+		s.w.misjudged = true
+		s.rerunAlone()
+	case restartUnstacked:
+		s.w.unstacked = true
+		s.rerun()
+	case refuse:
+		s.refuse(next.err)
+	case giveUp:
+		s.fail(next.err)
+	}
+	return false
+}
+
+// restart has the transaction begin again, on a backend that meets more needs.
+func (s *Session) restart(more needs) {
+	w := s.w
+	w.foreseen = false // so that the checks find the same needs again after a wait
+	if w.started && !s.caughtUp() {
+		return
+	}
+	if s.require(more); w.started {
+		s.rerun()
+		return
+	}
+	if b := s.backend; s.isPicky() && s.r.sched.Shun(&b.Backend) {
+		b.tainted = true
+	}
+	w.seat, w.unstacked, w.short = alone, true, false
+	s.release()
+	s.route()
+}

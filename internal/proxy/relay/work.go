@@ -1,0 +1,289 @@
+package relay
+
+import (
+	"time"
+
+	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+const keptBuffer = replay.KeptBuffer
+
+// wait is what a session is waiting for.
+type wait uint8
+
+const (
+	running     wait = iota
+	forInput         // the client's next message
+	forReplies       // everything it has sent to be answered
+	forRoom          // a socket to drain, a cancel to land, or the next turn
+	forPrimary       // a lease, a current catalog or the end of a pause
+	forFresh         // a replica to catch up
+	forBackend       // its turn in a pool
+	forPin           // room under the cap on pinned backends
+	forSafe          // the quorum to have what its server showed
+	forVerdict       // the outcome of its commit
+	forTask          // an answer of an agent's, or a newer catalog
+	forParser        // its text to be analysed off the loop
+	forHub           // its channel to be listened on
+	forDelegate      // a replica to answer a read of its block
+	forNews          // its hub to have every notification
+)
+
+// work is the state of a session that is not idle. Idle sessions have none.
+type work struct {
+	index      int // in Relay.active
+	wait       wait
+	pumping    bool
+	since      time.Duration // when the wait began
+	began      time.Duration // when the request did; zero between requests
+	reprieve   reprieve
+	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
+	cancelSent time.Duration // the same, for one whose backend was signalled
+	sawRow     bool          // since the last CommandComplete
+	due        time.Duration // when to stop waiting for a primary; zero if not waiting
+
+	journal  replay.Journal // what lies before the cursor is kept for a replay
+	reserved int            // of the relay's memory, for a large message
+	out      outbox.Outbox
+
+	queuing
+	cursor
+	startPortal portals // the one that the proxy had bound by itself when the transaction began, if any
+	checkpoint  cursor  // where the transaction began
+	txn
+	attempt
+
+	portals      portals
+	lost         *wire.Error         // why the client's block is gone from the server, if it is
+	untold       bool                // and the client has yet to hear of it
+	lostReads    bool                // what is gone is no block, and has only read
+	failedBefore bool                // but has had an error of the server's, from which a savepoint could save the block
+	oversized    *wire.Error         // why the latest message that was dropped was too large
+	params       *session.Parameters // to report with the next ReadyForQuery
+	blockAt      time.Duration       // when the client began its block
+	analyzed     analysis
+	singly       int // requests to come that may not form a train
+}
+
+// cursor is a place in the conversation with the client.
+type cursor struct {
+	pos    int
+	script script
+	skip   bool // after an error, messages are dropped until Sync
+	status byte // for the next ReadyForQuery
+	block  bool // the client is in a block, if everything sent so far succeeds
+
+	// begin opened the block. The backend gets it with the first statement.
+	begin     *session.Statement
+	beginFx   *effects.Statement
+	inherited bool // its options came by AND CHAIN
+	options   blockOptions
+
+	savepoint *savepoint // by the replies so far
+}
+
+// txn is what holds for a transaction across all attempts to run it.
+type txn struct {
+	placing
+	basis      replay.Basis
+	values     generated.Values
+	respite    respite
+	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
+	hadError   bool         // a server has given its client one
+	answeredTo int          // the place in the input up to which the client has had whole answers
+	awaited    unanswered
+
+	initial  *session.Parameters // as they stood when it began
+	attempts int
+	listed   bool // it has been counted as unreplayable
+
+	firstJudged effects.Version // of the catalog
+
+	ran       bool // an earlier attempt has executed statements
+	acted     bool // some attempt has executed one that may be more than a read
+	cutShorts int  // replays that have started over after a timeout
+	misfits   int  // backends that have refused the session's settings
+	unmarked  bool // an attempt on the primary could commit without a marker
+	sentWhole bool // by an earlier worker, which took none of it to act outside the transaction
+
+	forgotDraws  bool  // by DISCARD SEQUENCES, which no rollback undoes
+	loginDenials uint8 // see metAnothersSetting
+
+	// What the client knew when the backend was lost.
+	live        cursor
+	known       []session.Change
+	owed        bool      // it awaits a reply to something that was sent
+	madeEarlier madeNames // by earlier attempts, of which it has seen replies
+	recovered   bool      // it has outlived a backend
+	drawn       []uint32  // sequences that earlier attempts advanced
+}
+
+// attempt is what holds for one run of a transaction on one backend.
+type attempt struct {
+	routing
+	train
+	pipeline
+	doubts doubts
+	proof
+	quarantine
+	reads blockReads
+	judgement
+	steering
+	schema       schemaChange
+	made         made
+	displacement displacement
+	tenure
+	draws
+	introspection
+	lending
+	restoration
+	exposure      *exposure
+	sending       *exposure // one that sends
+	started       bool      // the backend has been sent something of it
+	passed        int       // bytes of replies
+	pending       int       // messages that the backend has yet to answer
+	ahead         int       // requests among those that a replay has not waited for
+	asked         int       // of those, the client's own
+	open          bool      // extended messages have been sent since the last ReadyForQuery
+	implicit      bool      // and among them an Execute, whose transaction a Query may not end
+	drain         bool      // nothing more is sent until pending is zero, and then step calls settle
+	copying       bool
+	cutShort      bool // by a timeout or a cancel
+	backendBlock  backendBlock
+	backendStatus byte
+	own           ownStatements
+
+	flags          effects.Flags // of all its statements
+	before         risks         // as they were before the latest Query
+	query          *effects.Query
+	executed       bool               // a statement has been bound
+	foreseen       bool               // its backend has been checked against the settings that it may yet read
+	snapshotTaken  bool               // by a statement, so that a query of the proxy's changes nothing
+	snapshot       bool               // it is repeatable read or serializable
+	blind          bool               // it may change a setting whose name is not known, which matters once it commits
+	opaque         bool               // a statement that is not understood has succeeded
+	borrower       *effects.Statement // the statement whose settings were set in its own transaction, if any
+	delta          session.Delta
+	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit
+	cursorsMaySet  bool                 // the same for a cursor, whenever it is fetched
+	unreported     bool                 // it may have changed a setting that affects parsing since the last ReadyForQuery
+	toRevise       []*session.Statement // parsed since then
+
+	ending
+	marks
+	rewritten *effects.Rewritten // the piece being run, if the backend was given it with stand-ins
+	shift     int                // characters of the client's Query that precede the piece being run
+}
+
+// risks is what the statements of an attempt could do at some moment.
+type risks struct {
+	flags effects.Flags
+	replay.Risk
+}
+
+// marks let a step that has had to wait run twice.
+type marks struct {
+	warned, rebegun        bool
+	executing              *session.Statement
+	checking, changedShape *session.Statement
+}
+
+// dead reports whether the client is in a failed block that no backend has.
+func (w *work) dead() bool { return w.status == wire.Failed && !w.started }
+
+// unread returns the input from the cursor on.
+func (w *work) unread() []byte { return w.journal.In[w.pos:] }
+
+// activate gives the session work.
+func (s *Session) activate() {
+	r := s.r
+	if last := len(r.spare) - 1; last >= 0 {
+		s.w, r.spare = r.spare[last], r.spare[:last]
+	} else {
+		s.w = &work{}
+	}
+	delete(r.expiring, s)
+	w := s.w
+	w.index, w.wait, w.status = len(r.active), forInput, wire.Idle
+	r.active = append(r.active, s)
+}
+
+// deactivate takes the session's work away, and keeps its buffers for reuse.
+func (s *Session) deactivate() {
+	const maxSpare = 4096
+	r, w := s.r, s.w
+	s.endJournal()
+	w.request.Cancel()
+	*w = work{index: w.index, reserved: w.reserved, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
+	r.reserve(&w.reserved, 0)
+	last := len(r.active) - 1
+	r.active[w.index] = r.active[last]
+	r.active[w.index].w.index = w.index
+	r.active[last] = nil
+	r.active = r.active[:last]
+	s.w = nil
+	s.serial++
+	if len(r.spare) < maxSpare {
+		r.spare = append(r.spare, w)
+	}
+}
+
+func small(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// waiter names one wait of one session. It goes stale when that wait ends, so
+// queues and callbacks need never be searched.
+type waiter struct {
+	s      *Session
+	serial uint32
+}
+
+func (w waiter) valid() bool { return w.s.serial == w.serial }
+
+func (w waiter) wake() {
+	if w.valid() {
+		w.s.wake()
+	}
+}
+
+// wakeAll empties a list, to which those who must wait again add themselves.
+func wakeAll(list *[]waiter) {
+	waiting := *list
+	*list = nil
+	for _, w := range waiting {
+		w.s.r.now = w.s.r.world.Now()
+		w.wake()
+	}
+}
+
+// park stops the session until it is woken.
+func (s *Session) park(why wait) waiter {
+	s.serial++
+	s.w.request.Cancel()
+	s.w.wait, s.w.since = why, s.r.now
+	if why <= forRoom && !s.w.journal.Verifying() {
+		s.w.due = 0 // the server's and the client's time is not limited, and the next wait gets what the earlier ones have left
+	}
+	return waiter{s, s.serial}
+}
+
+// wake ends the session's wait and lets it run.
+func (s *Session) wake() {
+	s.serial++
+	s.w.request.Cancel()
+	s.w.wait = running
+	s.pump()
+}
+
+// backdateWait follows park, if that only goes on with a wait that began earlier.
+func (w *work) backdateWait(since time.Duration) { w.since = since }

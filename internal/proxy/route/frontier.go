@@ -1,0 +1,232 @@
+// Package route keeps track of the primary's frontier: whether its lease is
+// live, which replicas are fresh enough for a read, and which replies are safe
+// to release. Times are readings of one monotonic clock.
+package route
+
+import (
+	"time"
+
+	"holdfast/internal/shared/commitmode"
+	"holdfast/internal/shared/control"
+)
+
+const (
+	heartbeat   = 25 * time.Millisecond  // between requests when nobody waits
+	pollGap     = 250 * time.Microsecond // between requests for those who wait on a position
+	overlapGap  = 500 * time.Microsecond // the least before a request may follow an unanswered one
+	overlaps    = 3                      // requests in one round trip, where that is long
+	maxInFlight = control.MostRequests
+	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
+	quietAfter  = 100 * time.Millisecond // without a write
+	idleAfter   = 2 * time.Second        // without a write or a ticket
+	history     = 1024                   // requests that are remembered
+)
+
+// Ticket stands for the first frontier request sent after it was taken. Its
+// answer was therefore read later than everything known when it was taken.
+type Ticket uint64
+
+// Frontier follows the answers of one epoch's primary.
+type Frontier struct {
+	Latest control.Frontier
+	// ExposedAt is the safe position of the latest answer that told of an exposure.
+	ExposedAt control.LSN
+
+	leaseEnd time.Duration
+	outage   outage
+	moved    time.Duration // when Fresh last changed
+	used     time.Duration // when a ticket was last taken, roughly
+	heard    time.Duration // when the latest answer was asked for
+	advanced time.Duration // when Safe last changed
+	keptUp   time.Duration // when it last did, or had nothing to catch up with
+
+	sent, replied      Ticket // requests, counted over all connections
+	answered           Ticket // the latest request whose answer counts
+	wanted             Ticket
+	paced, pacedOpen   bool
+	spared             time.Duration // see Spare
+	queueing, queuedAt time.Duration
+	readers            readers
+	sentAt             [history]time.Duration // by ticket
+	fresh              [history]control.LSN   // by ticket
+	written            [history]control.LSN   // by ticket
+
+	// The quorum may lag by more than the history, so one ticket at a time is followed until it is safe.
+	safe, followed Ticket
+	followedTo     control.LSN
+
+	roundTrip time.Duration // of a request, smoothed
+	lag       time.Duration // from sending a request until its ticket is ripe
+	ripe      Ticket
+}
+
+// Ticket asks for an answer as soon as possible.
+func (f *Frontier) Ticket() Ticket {
+	f.wanted, f.used = f.sent+1, f.heard
+	return f.wanted
+}
+
+// LazyTicket is a Ticket that the next heartbeat will do for.
+func (f *Frontier) LazyTicket() Ticket {
+	f.used = f.heard
+	return f.sent + 1
+}
+
+// Pace says whether replies of the primary are held. They get a request each
+// round trip, since more would cost the primary more than they save.
+// They get fewer while the primary is spared, unless one is of a transaction that is still open.
+func (f *Frontier) Pace(held, open bool) { f.paced, f.pacedOpen = held, open }
+
+// Due returns how long from now the next request should be sent. Polling says
+// that someone other than a reader waits for a position to advance.
+func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
+	forReads := max(f.due(now, f.readers.wanted > f.sent, f.readers.polling), f.readsDueAt()-now)
+	due := min(f.due(now, f.wanted > f.sent, polling), forReads)
+	if f.wanted > f.sent || f.Latest.Replaying {
+		return due
+	}
+	return max(due, f.sentAt[f.sent%history]+f.fleetGap()-now)
+}
+
+func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
+	inFlight, gap := f.sent-f.replied, heartbeat
+	switch {
+	case inFlight == maxInFlight:
+		return heartbeat
+	case wanted && inFlight == 0:
+		return 0
+	case polling && inFlight == 0:
+		gap = min(max(pollGap, f.spared/4), mostSpared*pollGap)
+	case polling, wanted:
+		// Each request costs the primary's machine, and more would save little time.
+		gap = min(max(overlapGap, f.roundTrip/overlaps, min(f.spared/4, mostSpared*pollGap)), heartbeat)
+	case f.paced && !f.pacedOpen:
+		gap = min(max(overlapGap, f.roundTrip, min(f.spared, f.readGap())), longestPace)
+	case f.paced:
+		gap = min(max(overlapGap, f.roundTrip), longestPace)
+	case inFlight == 0 && f.heard == f.sentAt[f.sent%history] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:
+		gap = min(max(heartbeat, f.Latest.Lease/3), 4*heartbeat) // only the lease needs it
+	}
+	return f.sentAt[f.sent%history] + gap - now
+}
+
+// Awaited reports whether anybody has asked or waits for the next request. If not, it is only a heartbeat.
+func (f *Frontier) Awaited(polling bool) bool {
+	return max(f.wanted, f.readers.wanted) > f.sent || f.readers.waiting > 0 || f.readers.polling || f.paced || polling
+}
+
+// Sent notes a request.
+func (f *Frontier) Sent(now time.Duration) {
+	f.payForRequest(now)
+	f.sent++
+	f.sentAt[f.sent%history] = now
+}
+
+// Answer takes the reply to the oldest open request, and reports whether it
+// counts: it must be of this epoch and under a lease.
+func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) bool {
+	if f.replied == f.sent {
+		return false
+	}
+	f.replied++
+	if a.Epoch != epoch || a.Lease <= 0 {
+		return false
+	}
+	for t := max(f.answered+1, f.replied-min(f.replied, history-1)); t <= f.replied; t++ {
+		f.fresh[t%history], f.written[t%history] = a.Fresh, max(a.Fresh, a.Written)
+	}
+	f.answered, f.heard = f.replied, f.sentAt[f.replied%history]
+	f.roundTrip += (min(now-f.heard, 2*f.roundTrip+overlapGap) - f.roundTrip) / 16 // one stall says little
+	if !f.Live(now) {
+		f.noteLapse(now)
+	}
+	if f.leaseEnd = f.heard + a.Lease; a.Fresh != f.Latest.Fresh {
+		f.moved = f.heard
+	}
+	if a.Safe != f.Latest.Safe {
+		f.advanced = f.heard
+	}
+	if a.Safe != f.Latest.Safe || a.Safe >= a.Fresh {
+		f.keptUp = f.heard
+	}
+	if f.followedTo <= a.Safe {
+		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%history]
+	}
+	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
+	if f.Latest = *a; a.Demand != 0 {
+		f.ExposedAt = a.Safe
+	}
+	f.Latest.Replicas = replicas
+	return true
+}
+
+// Disconnected drops the open requests. Their tickets go to the next answer.
+func (f *Frontier) Disconnected() { f.replied = f.sent }
+
+// NewEpoch forgets the old primary. Its positions mean nothing in the new
+// history, so every ticket taken so far goes to the next answer.
+func (f *Frontier) NewEpoch() {
+	f.Disconnected()
+	f.answered, f.leaseEnd = 0, 0
+	f.safe, f.followed, f.followedTo = 0, 0, 0
+	f.Latest = control.Frontier{Wary: f.Latest.Wary} // the old primary may still answer
+}
+
+// EndLease gives up what is left of it.
+func (f *Frontier) EndLease() { f.leaseEnd = 0 }
+
+// Live reports whether no other epoch can have opened by now.
+func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
+
+// Quiet reports whether the next answer is likely to repeat the latest one.
+func (f *Frontier) Quiet() bool { return f.heard-f.moved >= quietAfter }
+
+// Moving reports whether the safe position may be about to advance.
+func (f *Frontier) Moving() bool {
+	return !f.Quiet() || f.Latest.Safe < max(f.Latest.Fresh, f.Latest.Written)
+}
+
+// RoundTrip returns how long a request usually takes.
+func (f *Frontier) RoundTrip() time.Duration { return f.roundTrip }
+
+// Heard returns when the primary was last known to be serving.
+func (f *Frontier) Heard() time.Duration { return f.heard }
+
+// Advanced returns when the quorum was last known to be making progress.
+func (f *Frontier) Advanced() time.Duration { return f.advanced }
+
+// FreshAt returns a position no older than the ticket, once there is one.
+func (f *Frontier) FreshAt(t Ticket) (control.LSN, bool) {
+	if t > f.answered {
+		return 0, false
+	}
+	return f.fresh[f.slot(t)], true
+}
+
+// Safe reports whether the quorum has everything that any server could have
+// shown when the ticket was taken. A standby has only what the primary flushed,
+// and the primary shows more only while replies are held.
+func (f *Frontier) Safe(t Ticket) bool {
+	return t <= f.answered && (f.written[f.slot(t)] <= f.Latest.Safe || t <= f.safe)
+}
+
+// Holds reports whether what the primary has said by now may rest on a commit
+// that the quorum lacks. Leave to release it at once lasts only as long as the lease.
+func (f *Frontier) Holds(now time.Duration) bool {
+	return f.Latest.Hold || now >= min(f.leaseEnd, f.heard+commitmode.LongestTrust)
+}
+
+// slot is where an answered ticket is remembered, or the oldest that is.
+func (f *Frontier) slot(t Ticket) Ticket {
+	return max(t, f.answered-min(f.answered, history-1)) % history
+}
+
+// Replayed returns how far a replica has come, and whether it may serve reads.
+func (f *Frontier) Replayed(name string) (control.LSN, bool) {
+	for i := range f.Latest.Replicas {
+		if r := &f.Latest.Replicas[i]; r.Name == name {
+			return r.Replayed, true
+		}
+	}
+	return 0, false
+}

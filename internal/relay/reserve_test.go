@@ -1,7 +1,0 @@
-package relay
-
-import "holdfast/internal/control"
-
-func (w *simulation) Reserve(control.Reservation, func(bool)) {
-	w.t.Error("the simulation has no sequences")
-}

@@ -1,9 +1,0 @@
-package simulation
-
-import (
-	"holdfast/internal/control"
-	"holdfast/internal/relay"
-)
-
-// DialVoter is never called, since these views name no voters. Package relay simulates the rounds.
-func (p *proxy) DialVoter(to *relay.Voter, _ control.View, _ string) { p.w.later(to.Closed) }

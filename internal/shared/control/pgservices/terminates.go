@@ -1,0 +1,158 @@
+package pgservices
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
+)
+
+// A backend that is gone tells nobody why, but the server counts those that were terminated. The agent takes its own off that.
+
+const terminatesQuery = `select datname::text, pg_stat_get_db_sessions_killed(oid), pg_is_in_recovery() from pg_database
+where pg_stat_get_db_sessions_killed(oid) > 0 or datname = current_database()`
+
+// countedWithin is how long the count is expected to rise for a signal of the agent's. It does not if the backend was ending anyway.
+const countedWithin = 3 * time.Second
+
+const countEvery = 5 * time.Second
+
+type terminates struct {
+	looks     wait.Batcher[struct{}, map[string]time.Time]
+	mu        sync.Mutex
+	databases map[string]terminated
+	standbyAt time.Time             // when the server was last seen in recovery
+	ended     map[process]time.Time // the backends that the agent has found alive and terminated, and when
+}
+
+type process struct {
+	pid     uint32
+	started int64
+}
+
+type terminated struct {
+	count     int64
+	own       map[uint32]int // the agent's recent signals, by PID
+	ownShown  int64          // of those PIDs, in count
+	ownAt     time.Time
+	foreignAt time.Time
+}
+
+func (t *terminates) expect(b control.Backend, signals int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	d := t.databases[b.Database]
+	if d.ownAt = time.Now(); d.own == nil {
+		d.own = map[uint32]int{}
+	}
+	if d.own[b.PID] += signals; d.own[b.PID] <= 0 {
+		delete(d.own, b.PID)
+	}
+	t.databases[b.Database] = d
+}
+
+// note takes counts that were read after began, and returns each database's foreignAt.
+func (t *terminates) note(counts map[string]int64, began time.Time) map[string]time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.ended, func(_ process, at time.Time) bool { return began.Sub(at) > time.Minute })
+	last := map[string]time.Time{}
+	for name := range t.databases {
+		if _, listed := counts[name]; !listed {
+			counts[name] = 0
+		}
+	}
+	for name, count := range counts {
+		d := t.databases[name]
+		more := count - d.count
+		if more < 0 { // the statistics have been reset
+			more = count
+		}
+		explained := min(more, max(0, int64(len(d.own))-d.ownShown))
+		if more > explained {
+			d.foreignAt = time.Now()
+		}
+		if d.count, d.ownShown = count, d.ownShown+explained; began.Sub(d.ownAt) > countedWithin {
+			d.own, d.ownShown = nil, 0
+		}
+		t.databases[name], last[name] = d, d.foreignAt
+	}
+	return last
+}
+
+// LastTerminates implements server.TerminateCounter.
+func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, error) {
+	last, _, err := s.terminates.looks.Ask(ctx, struct{}{})
+	return last, err
+}
+
+// MayBePromotions reports whether a time from LastTerminates may be that of the readers whom the promotion has ended.
+func (s *Services) MayBePromotions(found time.Time) bool {
+	t := &s.terminates
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return found.Before(t.standbyAt.Add(2*countEvery + countedWithin))
+}
+
+// Ended implements server.TerminateCounter.
+func (s *Services) Ended(b control.Backend) bool {
+	t := &s.terminates
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.ended[process{b.PID, b.Started}].IsZero()
+}
+
+func (t *terminates) noteEnded(b control.Backend) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended == nil {
+		t.ended = map[process]time.Time{}
+	}
+	t.ended[process{b.PID, b.Started}] = time.Now()
+}
+
+// followTerminates keeps an old one from passing for new.
+func (s *Services) followTerminates(ctx context.Context) {
+	for pause := time.Second; wait.Sleep(ctx, pause) == nil; {
+		if _, err := s.LastTerminates(ctx); err == nil { // or else it soon asks again
+			pause = countEvery
+		}
+	}
+}
+
+func (s *Services) countTerminates([]struct{}) (map[string]time.Time, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), control.QueryTimeout)
+	defer cancel()
+	var name string
+	var count int64
+	var standby bool
+	counts, began := map[string]int64{}, time.Now()
+	rows, _ := s.general.Query(ctx, terminatesQuery) // the rows carry the error
+	if _, err := pgx.ForEachRow(rows, []any{&name, &count, &standby}, func() error { counts[name] = count; return nil }); err != nil {
+		return nil, err
+	}
+	if standby {
+		s.terminates.mu.Lock()
+		s.terminates.standbyAt = time.Now()
+		s.terminates.mu.Unlock()
+	}
+	return s.terminates.note(counts, began), nil
+}
+
+// terminate is signal, for one that is not to pass for another's.
+func (s *Services) terminate(ctx context.Context, b control.Backend) (sent bool, err error) {
+	_, _ = s.LastTerminates(ctx) // or an earlier one could pass for this; a fence does not depend on it
+	s.terminates.expect(b, 1)
+	if sent, err = s.signal(ctx, b, syscall.SIGTERM); !sent {
+		s.terminates.expect(b, -1)
+	} else {
+		s.terminates.noteEnded(b)
+	}
+	return sent, err
+}

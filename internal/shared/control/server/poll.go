@@ -1,0 +1,63 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"holdfast/internal/shared/control"
+)
+
+// pollPatience is how long an agent waits for the answers.
+const pollPatience = 2 * time.Second
+
+var errUnanswered = errors.New("a proxy does not answer")
+
+func (f *fleet) offerPolls() {
+	handle(f.server, control.PathPoll, f.poll)
+	handle(f.server, control.PathAnswer, f.takeAnswer)
+	f.offerAdmissions()
+}
+
+// poll fails unless every linked proxy answers: a session that is left out would seem not to exist.
+func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply, error) {
+	reply := control.PollReply{Began: time.Now()}
+	_, err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
+	return reply, err
+}
+
+// pollEach passes each answer on as it comes, and returns the proxies that were asked.
+func (f *fleet) pollEach(ctx context.Context, q control.Question, take func(control.Answer)) (asked []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	defer cancel()
+	id, answers := rand.Text(), make(chan control.Answer)
+	f.polls.Store(id, func(a control.Answer) {
+		select {
+		case answers <- a:
+		case <-ctx.Done():
+		}
+	})
+	defer f.polls.Delete(id)
+	f.tell(func(m *member) {
+		if asked = append(asked, m.id); len(m.polls) < maxQueuedCancels {
+			m.polls = append(m.polls, control.Poll{ID: id, Question: q})
+		}
+	})
+	for range asked {
+		select {
+		case a := <-answers:
+			take(a)
+		case <-ctx.Done():
+			return nil, errUnanswered
+		}
+	}
+	return asked, nil
+}
+
+func (f *fleet) takeAnswer(_ context.Context, a control.PollAnswer) (struct{}, error) {
+	if take, open := f.polls.Load(a.ID); open {
+		take.(func(control.Answer))(a.Answer)
+	}
+	return struct{}{}, nil
+}
