@@ -3,6 +3,8 @@ package relay
 import (
 	"cmp"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -15,11 +17,11 @@ import (
 func (s *Session) rewind() {
 	w := s.w
 	if w.journal.Dropped() {
-		s.failFrozen(errNotReplayed(replay.JournalFull))
+		s.failFrozen(failure.NotReplayed(replay.JournalFull))
 		return
 	}
 	if cause := w.basis.LockRefusal(); cause != "" {
-		s.failFrozen(errNotReplayed(cause))
+		s.failFrozen(failure.NotReplayed(cause))
 		return
 	}
 	s.reset()
@@ -101,7 +103,7 @@ func (s *Session) diverged() {
 	cause := s.w.values.Divergence()
 	s.r.counters.Diverged++
 	s.listUnreplayable(cause)
-	s.fail(errNotReplayed(cause))
+	s.fail(failure.NotReplayed(cause))
 }
 
 // fail gives up the transaction, and tells the client why.
@@ -119,20 +121,20 @@ func (s *Session) fail(e *wire.Error) {
 }
 
 // errStatementsLost follows an 08007, whose client may take all of its request to have run.
-var errStatementsLost = errStateLost(replay.SessionSettings, "the prepared statements that its last request may have changed")
+var errStatementsLost = failure.StateLost(replay.SessionSettings, "the prepared statements that its last request may have changed")
 
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
 	e = w.forPrepared(e)
 	told := s.forRequest(e) // later requests get e itself, since they have committed nothing
-	if told.Code == codeOutcomeUnknown {
+	if told.Code == failure.CodeOutcomeUnknown {
 		s.sawPrimary() // the client's next read may be to find out
 	}
 	if e.Severity == wire.SeverityFatal && told != e {
 		s.doom, e = e, told
 	}
-	if s.told == nil && e.Code == codeSerialization {
-		e = errNoPrimary // a login has no transaction to run again
+	if s.told == nil && e.Code == failure.CodeSerialization {
+		e = failure.NoPrimary // a login has no transaction to run again
 	}
 	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
 		s.end(e)
@@ -141,7 +143,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn() || w.lostOutOfSight(false) != nil) {
 		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
 	}
-	if e.Code == codeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
+	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
 		s.doom = cmp.Or(s.doom, errStatementsLost)
 	}
 	if w.commit.Phase() != replay.Proven {
@@ -160,7 +162,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	owed, asServer := w.owed, serverWouldGive(e) && !ran
 	w.failedBefore = w.takenForFailed(w.live.status)
 	over := w.failedBefore && w.live.savepoint == nil // as its client knows
-	w.lostReads = e.Code == codeSerialization && !w.live.block && !w.acted && !w.snapshot
+	w.lostReads = e.Code == failure.CodeSerialization && !w.live.block && !w.acted && !w.snapshot
 	w.lostReads = w.lostReads || e.Cause == string(replay.SnapshotIsolation) && w.live.block && !owed && w.onlyReadItsSnapshot()
 
 	if w.commit.Phase() != replay.Proven {
@@ -200,7 +202,7 @@ func (s *Session) abandon() {
 		return
 	}
 	started := w != nil && w.started
-	running := started && w.asked > 0 && b.queue.front().s == s
+	running := started && w.asked > 0 && b.queue.Front().s == s
 	if started {
 		s.leaveUnjudged()
 	}
@@ -213,7 +215,7 @@ func (s *Session) abandon() {
 	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
 		b.tainted = true
 	default:
-		s.run(sqlRollback, support)
+		s.run(sqlRollback, exchange.Support)
 		s.endSegment()
 	}
 	s.setPin(0)

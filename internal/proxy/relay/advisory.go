@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -22,7 +23,7 @@ import (
 // mostLockSteps is how many such statements of one transaction are told apart.
 const mostLockSteps = 512
 
-var sqlAdvisoryLocks = session.Own(probe.AdvisoryLocks, oidBool)
+var sqlAdvisoryLocks = session.Own(probe.AdvisoryLocks, exchange.OIDBool)
 
 // lockHolder is what is known of a session's advisory locks. Most sessions have none.
 type lockHolder struct {
@@ -138,7 +139,7 @@ func (s *Session) answersLockStatement(q *effects.Query, more bool) (handled, do
 	if !s.usable() || !s.join(q, more) {
 		return true, false
 	}
-	s.sendClose('S', noStatement, support) // so that the backend has a transaction to end
+	s.sendClose('S', noStatement, exchange.Support) // so that the backend has a transaction to end
 	w.values.Skip()
 	w.out.Add(h.steps[i].replies)
 	return true, true
@@ -173,7 +174,7 @@ func (s *Session) sentLockStep(step *lockStep, stmts []effects.Statement) {
 	}
 	s.addLockStep(step)
 	if !step.listed && !anyOf(stmts, effects.CopyIn|effects.Unparsed|effects.OwnTransaction) && (step.sound || step.takes) {
-		s.listLocks(step, support)
+		s.listLocks(step, exchange.Support)
 	}
 }
 
@@ -205,16 +206,16 @@ func (s *Session) noteLateLocks(stmts []effects.Statement) {
 	}
 }
 
-func (s *Session) listLocks(step *lockStep, role role) {
+func (s *Session) listLocks(step *lockStep, role exchange.Role) {
 	if !s.class.db.analyzer.ListsLocks() {
 		return
 	}
 	logs := []byte{0}
-	if step.takes || role == epilogue {
+	if step.takes || role == exchange.Epilogue {
 		logs[0] = 1
 	}
 	e := s.run(sqlAdvisoryLocks, role, logs)
-	e.reads, e.lock = locksListed, step
+	e.reads, e.lock = exchange.LocksListed, step
 }
 
 // listLocksAtEnd is part of the epilogue.
@@ -224,13 +225,13 @@ func (s *Session) listLocksAtEnd() {
 		return
 	}
 	last := h.steps[len(h.steps)-1]
-	for i := range queue.len() {
-		if e := queue.at(i); e.lock == last && e.reads == locksListed && last.sound {
+	for i := range queue.Len() {
+		if e := queue.At(i); e.lock == last && e.reads == exchange.LocksListed && last.sound {
 			return
 		}
 	}
 	if !last.listed {
-		s.listLocks(last, epilogue)
+		s.listLocks(last, exchange.Epilogue)
 	}
 }
 
@@ -281,7 +282,7 @@ func (s *Session) gotLocks(e *expect, row *wire.Reader) {
 		s.sealOutput()
 	}
 	last := slices.Index(h.steps, step)
-	if last < 0 || !complete || !step.sound && e.role != epilogue {
+	if last < 0 || !complete || !step.sound && e.role != exchange.Epilogue {
 		return
 	}
 	first := last

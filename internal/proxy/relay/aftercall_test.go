@@ -5,13 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // shortages each leave the relay without a server for a request.
 var shortages = map[string]func(*simulation){
-	codeNoPrimary: (*simulation).crash,
-	codeTooMany:   func(w *simulation) { blockQueue(w) },
+	failure.CodeNoPrimary: (*simulation).crash,
+	failure.CodeTooMany:   func(w *simulation) { blockQueue(w) },
 }
 
 func TestAPoolsResetIsNeverRefusedForWantOfAServer(t *testing.T) {
@@ -76,7 +78,7 @@ func TestAPreparedTransactionThatCannotBeFinishedIsNotTakenForRolledBack(t *test
 				begin(w)
 				w.wait(2 * time.Second)
 				c.s.Receive(request(text))
-				w.want(code+", "+protocol+", "+text, c.await(w.now), codeOutcomeUnknown)
+				w.want(code+", "+protocol+", "+text, c.await(w.now), failure.CodeOutcomeUnknown)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -13,7 +14,7 @@ import (
 // A transaction that may have committed can lose its backend before it is judged again. If it ran a new definition, that may
 // have left something in the session. The session ends only once that is found, before its client is answered or at its next statement.
 
-var errLostToDefinition = errStateLost(replay.SchemaChanged, "whatever a definition that had just changed has left in it")
+var errLostToDefinition = failure.StateLost(replay.SchemaChanged, "whatever a definition that had just changed has left in it")
 
 // unjudged is such a transaction whose client could be kept waiting no longer.
 type unjudged struct {

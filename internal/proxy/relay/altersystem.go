@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 )
@@ -10,10 +11,10 @@ import (
 // ALTER SYSTEM writes a file and no log, so the barrier behind it proves nothing.
 // Its acknowledgement waits until the agents have passed the change on.
 
-var errNotCarried = explained(because(replay.NotOnStandby, newError(codeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys")),
+var errNotCarried = failure.Explained(failure.Because(replay.NotOnStandby, failure.New(failure.CodeOutcomeUnknown, "ALTER SYSTEM is not known to have reached the standbys")),
 	"It has run on the primary, but a failover may undo it, or may have.", "Run it again.")
 
-var errSpoilsSettings = explained(newError("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),
+var errSpoilsSettings = failure.Explained(failure.New("42602", "ALTER SYSTEM cannot store a setting whose name has a dollar sign or more than one dot"),
 	"The statement did not run. The server could not read its settings file any more.", "Choose another name, or use ALTER DATABASE ... SET.")
 
 // permitUse is how long a permit is counted on. The agent's lasts longer, so that the statement has time to run.

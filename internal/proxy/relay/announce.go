@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -69,7 +70,7 @@ func (s *Session) mayCommitSchema() bool {
 	}
 	if (c.changes.All || c.untold) && !c.asked && s.class.db.analyzer.TellsChanges() {
 		c.asked = true
-		s.run(sqlChanged, closing).reads = changedNames // or every statement would be in doubt
+		s.run(sqlChanged, exchange.Closing).reads = exchange.ChangedNames // or every statement would be in doubt
 	}
 	return s.caughtUp() && s.announced(false)
 }

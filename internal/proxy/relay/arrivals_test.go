@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -38,7 +39,7 @@ func TestPipelinedRequestsWaitForAPrimaryTogether(t *testing.T) {
 					if msg[0] != wire.ErrorResponse {
 						continue
 					}
-					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != codeNoPrimary || waited < hold*9/10 {
+					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != failure.CodeNoPrimary || waited < hold*9/10 {
 						t.Fatalf("%s after %v", code, waited)
 					}
 					sent = sent[1:]
@@ -87,7 +88,7 @@ func TestInputThatIsNotReadYetWaitsForAPrimaryToo(t *testing.T) {
 				c.s.Receive(read)
 			}
 			for msg := link.next(); msg != nil; msg = link.next() {
-				if msg[0] == wire.ErrorResponse && string(wire.Field(msg, 'C')) == codeNoPrimary {
+				if msg[0] == wire.ErrorResponse && string(wire.Field(msg, 'C')) == failure.CodeNoPrimary {
 					n++
 				}
 			}
@@ -147,7 +148,7 @@ func TestPipelinedRequestsWaitTogetherAcrossWorkers(t *testing.T) {
 					if msg[0] != wire.ErrorResponse {
 						continue
 					}
-					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != codeNoPrimary || waited < hold*9/10 {
+					if code, waited := string(wire.Field(msg, 'C')), w.now-sent[0]; code != failure.CodeNoPrimary || waited < hold*9/10 {
 						t.Fatalf("with a death in %d steps: %s after %v", deathEvery, code, waited)
 					}
 					sent = sent[1:]

@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -32,12 +33,12 @@ func (s *Session) sendMarker() {
 		waiting, async = sqlForcedMarker, sqlForcedAsyncMarker
 	}
 	if !s.w.commit.Async {
-		s.run(waiting, closing, token).reads = markerWritten
+		s.run(waiting, exchange.Closing, token).reads = exchange.MarkerWritten
 		return
 	}
 	var permit [8]byte
 	binary.BigEndian.PutUint64(permit[:], uint64(s.r.frontier.Latest.AsyncBelow))
-	s.run(async, closing, token, permit[:]).reads = markerWritten
+	s.run(async, exchange.Closing, token, permit[:]).reads = exchange.MarkerWritten
 }
 
 // countTraffic tells the primary's agent what a finished transaction would gain or lose by Hold.

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -11,16 +12,16 @@ import (
 
 // Work that commits with no marker names its client in the log all the same, for whoever must account for a lost proxy.
 
-var sqlNamePreparer, sqlNameCaller = session.Own(probe.NamePreparer, oidText), session.Own(probe.NameCaller, oidText)
+var sqlNamePreparer, sqlNameCaller = session.Own(probe.NamePreparer, exchange.OIDText), session.Own(probe.NameCaller, exchange.OIDText)
 
 func (s *Session) namePreparer(stmts []effects.Statement) {
 	if len(stmts) == 1 && stmts[0].Kind == effects.PrepareTransaction && s.w.flags&markable != 0 && s.w.inBlock() && !s.class.db.analyzer.Builtin() {
 		s.w.own |= namedClient
-		s.run(sqlNamePreparer, support, s.blankToken())
+		s.run(sqlNamePreparer, exchange.Support, s.blankToken())
 	}
 }
 
-func (s *Session) nameCaller(role role) {
+func (s *Session) nameCaller(role exchange.Role) {
 	s.w.own |= namedClient
 	s.run(sqlNameCaller, role, s.blankToken())
 }
@@ -58,7 +59,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 func (s *Session) nameAtCommit() {
 	w := s.w
 	if w.commit.ByItself() && w.own.has(owesName) && !w.own.has(namedClient) && (w.implicit || w.inBlock()) && !s.class.db.analyzer.Builtin() {
-		s.nameCaller(closing)
+		s.nameCaller(exchange.Closing)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -28,14 +30,14 @@ type Backend struct {
 	cancelDial    func()
 	probes        probes
 	checks        schemaChecks
-	notifications ring[heldNotification]
+	notifications ring.Queue[heldNotification]
 	withheld      withheld
 	warmth        warmth
 	parting       parting
 	life          lifeSigns
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
-	queue      ring[expect]
+	queue      ring.Queue[expect]
 	in         []byte // the start of a message
 	reserved   int    // of the relay's memory, for the rest of that
 	rest       int    // bytes still to come of a message that is being streamed
@@ -126,7 +128,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 
 func (r *Relay) confirmBackends() {
 	for _, b := range r.backendsIn(pool.Unconfirmed) {
-		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.proven && b.queue.len() == 0 {
+		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.proven && b.queue.Len() == 0 {
 			b.shareIsolation()
 			b.enter(pool.Busy)
 			b.offer()
@@ -198,7 +200,7 @@ func (b *Backend) Receive(p []byte) {
 	if b.r.now, b.heard = b.r.world.Now(), true; b.life.awaited {
 		b.life.noteLateWords(p)
 	} else if !b.withhold(p) {
-		if b.read(p); b.queue.len() == 0 {
+		if b.read(p); b.queue.Len() == 0 {
 			b.life.backlog = 0
 		}
 	}
@@ -250,7 +252,7 @@ func (b *Backend) take(p []byte) int {
 		return 0
 	case n == 0:
 		return 0
-	case n <= len(p) && isRow(p) && b.queue.len() > 0 && b.queue.front().role == client && b.queue.front().s != nil:
+	case n <= len(p) && isRow(p) && b.queue.Len() > 0 && b.queue.Front().role == exchange.Client && b.queue.Front().s != nil:
 		rows := alike(p, n, keptBuffer)
 		b.reply(rows) // which looks only at their type
 		return len(rows)
@@ -261,7 +263,7 @@ func (b *Backend) take(p []byte) int {
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
-	case n > mostCursorBytes && isRow(p) && b.queue.len() > 0 && b.queue.front().reads == cursorRows:
+	case n > mostCursorBytes && isRow(p) && b.queue.Len() > 0 && b.queue.Front().reads == exchange.CursorRows:
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
@@ -277,20 +279,20 @@ func isRow(msg []byte) bool { return msg[0] == wire.DataRow || msg[0] == wire.Co
 // comes, all that can be done is to drop the client, and some drivers then run
 // the statement again. So it must be certain that nothing has taken effect.
 func (b *Backend) mayStream() bool {
-	if b.queue.len() == 0 || b.queue.front().role != client {
+	if b.queue.Len() == 0 || b.queue.Front().role != exchange.Client {
 		return false
 	}
-	s := b.queue.front().s
+	s := b.queue.Front().s
 	return s == nil || !s.partlyDone && s.w.commit.Covered() && s.w.commit.Token == 0
 }
 
 func (b *Backend) stream(p []byte, midMessage bool) {
-	if s := b.queue.front().s; s != nil && b.queue.front().reads == cursorRows {
+	if s := b.queue.Front().s; s != nil && b.queue.Front().reads == exchange.CursorRows {
 		s.w.holdings.cursor.unfit = true
 	} else if s != nil {
 		s.w.noteRows()
-		s.w.noteReplyTo(b.queue.front())
-		if e := b.queue.front(); e.values != 0 {
+		s.w.noteReplyTo(b.queue.Front())
+		if e := b.queue.Front(); e.values != 0 {
 			s.noteValues(e, p, true)
 		}
 		if s.pass(p, midMessage); b.rest == 0 && s.backend == b && (s.client.Torn() || s.w.out.Offered()) {
@@ -317,10 +319,10 @@ func (b *Backend) message(msg []byte) {
 		b.life.noteLastWords(msg)
 		b.endedWith(wire.ParseError(msg))
 	case kind == wire.NoticeResponse:
-		if b.life.noteLastWords(msg); b.queue.len() > 0 && b.queue.front().s != nil {
-			b.queue.front().s.notice(b.queue.front(), msg)
+		if b.life.noteLastWords(msg); b.queue.Len() > 0 && b.queue.Front().s != nil {
+			b.queue.Front().s.notice(b.queue.Front(), msg)
 		}
-	case b.queue.len() == 0:
+	case b.queue.Len() == 0:
 		b.violation("a reply to nothing: " + string(kind))
 	case kind == wire.ErrorResponse:
 		b.failed(msg)
@@ -333,15 +335,15 @@ func (b *Backend) message(msg []byte) {
 
 // reply handles a message that answers the oldest open one.
 func (b *Backend) reply(msg []byte) {
-	e, kind := b.queue.front(), msg[0]
+	e, kind := b.queue.Front(), msg[0]
 	if kind == wire.ParameterDescription {
 		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
 	}
-	if e.reads == schemaChecked && kind == wire.DataRow {
-		e.reads = nothing
+	if e.reads == exchange.SchemaChecked && kind == wire.DataRow {
+		e.reads = exchange.Nothing
 		answered := *e
 		if b.gotCheck(msg); answered.facts != 0 && answered.s != nil {
-			answered.reads = transactionFacts
+			answered.reads = exchange.TransactionFacts
 			answered.s.read(&answered, msg)
 		}
 	} else if s := e.s; s != nil {
@@ -349,18 +351,18 @@ func (b *Backend) reply(msg []byte) {
 			s.w.doubts.running = &e.fx[0]
 		}
 		s.reply(e, msg)
-	} else if e.reads == signOfLife && kind == wire.DataRow {
+	} else if e.reads == exchange.SignOfLife && kind == wire.DataRow {
 		b.life.gotNotifying(msg)
-	} else if e.reads == replicaPosition && kind == wire.DataRow {
+	} else if e.reads == exchange.ReplicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)
-	} else if e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+	} else if e.reads == exchange.StatementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		b.describedToNobody(e.name, msg)
 	}
 	if b.State >= pool.Closing {
 		return
 	}
 	// The session may have sent more, which can move the queue.
-	switch e = b.queue.front(); kind {
+	switch e = b.queue.Front(); kind {
 	case wire.ParseComplete, wire.BindComplete, wire.CloseComplete, wire.NoData, wire.PortalSuspended:
 	case wire.RowDescription, wire.CommandComplete, wire.EmptyQueryResponse:
 	default:
@@ -373,10 +375,10 @@ func (b *Backend) reply(msg []byte) {
 
 // pop takes the oldest message off the queue.
 func (b *Backend) pop() expect {
-	e := b.queue.pop()
+	e := b.queue.Pop()
 	if e.s != nil {
 		e.s.w.pending--
-		if e.role == client {
+		if e.role == exchange.Client {
 			e.s.w.asked--
 		}
 	}
@@ -393,7 +395,7 @@ func (b *Backend) continueAfter(s *Session) {
 }
 
 func (b *Backend) readyForQuery(msg []byte) {
-	if len(msg) != wire.HeaderSize+1 || !b.queue.front().awaitsReady() {
+	if len(msg) != wire.HeaderSize+1 || !b.queue.Front().awaitsReady() {
 		b.violation("an early ReadyForQuery")
 		return
 	}
@@ -404,24 +406,24 @@ func (b *Backend) readyForQuery(msg []byte) {
 		w.backendStatus = b.status
 		s.noteEnd()
 		switch {
-		case e.reads == requestEnded:
+		case e.reads == exchange.RequestEnded:
 			s.requestEnded(b.status)
 		case b.status != wire.Idle, w.backendBlock == unbegun:
-		case e.reads == transactionOver:
+		case e.reads == exchange.TransactionOver:
 			s.ended()
-		case e.reads == barrierDone && w.epilogue == sent:
+		case e.reads == exchange.BarrierDone && w.epilogue == sent:
 			s.passedBarrier()
 		}
-	} else if e.reads == sampleEnded {
+	} else if e.reads == exchange.SampleEnded {
 		b.sampleEnded()
-	} else if e.reads == signOfLife {
+	} else if e.reads == exchange.SignOfLife {
 		b.answeredPing(e.sent)
-	} else if e.reads == transactionOver && b.status != wire.Idle && len(b.users) > 0 {
+	} else if e.reads == exchange.TransactionOver && b.status != wire.Idle && len(b.users) > 0 {
 		b.lose(nil) // a client that has left has its block open, and others are behind it
 		return
 	}
 	b.continueAfter(e.s)
-	if e.reads != replicaPosition { // the read behind a probe is the one that bears the round trip
+	if e.reads != exchange.ReplicaPosition { // the read behind a probe is the one that bears the round trip
 		b.Progress = b.r.now
 	}
 }
@@ -429,25 +431,25 @@ func (b *Backend) readyForQuery(msg []byte) {
 // failed handles an ErrorResponse. After one in the extended protocol the
 // server ignores everything up to a Sync, and the queue must do the same.
 func (b *Backend) failed(msg []byte) {
-	e := *b.queue.front()
+	e := *b.queue.Front()
 	s := e.s
-	if e.role != client && e.role != optional && (s == nil || s.w.seat.shared()) || e.role == prelude {
+	if e.role != exchange.Client && e.role != exchange.Optional && (s == nil || s.w.seat.shared()) || e.role == exchange.Prelude {
 		// What the server now skips, and what state it has, is in doubt for
 		// everyone on it.
-		if s != nil && e.role == prelude {
+		if s != nil && e.role == exchange.Prelude {
 			s.noteRefusedSettings(string(wire.Field(msg, 'C')))
 		}
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
 	}
-	if e.reads == schemaChecked {
-		e.reads, b.queue.front().reads = nothing, nothing
+	if e.reads == exchange.SchemaChecked {
+		e.reads, b.queue.Front().reads = exchange.Nothing, exchange.Nothing
 		b.checkFailed(true)
 	}
 	b.forget(&e)
 	synced := e.awaitsReady()
-	for !synced && b.queue.len() > 0 {
-		if synced = b.queue.front().sent == wire.Sync; !synced {
+	for !synced && b.queue.Len() > 0 {
+		if synced = b.queue.Front().sent == wire.Sync; !synced {
 			skipped := b.pop()
 			b.forget(&skipped)
 		}
@@ -456,39 +458,39 @@ func (b *Backend) failed(msg []byte) {
 		return // it was left with a Sync behind it
 	}
 	if !synced {
-		s.send(syncMessage, support)
+		s.send(syncMessage, exchange.Support)
 	}
 	s.failedOn(&e, msg)
 }
 
 // forget takes back the assumption that a message has had its effect.
 func (b *Backend) forget(e *expect) {
-	if e.role == epilogue && e.s != nil {
+	if e.role == exchange.Epilogue && e.s != nil {
 		e.s.w.epilogue = failed // whichever message's error has skipped it
 	}
 	switch e.reads {
-	case sequencesCleared:
+	case exchange.SequencesCleared:
 		if b.seqUsed = true; e.s != nil {
 			e.s.w.ownedSequences = false
 		}
 		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again
 			b.seqOwner = nil
 		}
-	case blockOpened:
+	case exchange.BlockOpened:
 		if e.s != nil {
 			e.s.w.backendBlock = unbegun
 		}
-	case schemaChecked:
+	case exchange.SchemaChecked:
 		b.checkFailed(false)
-	case plansDiscarded:
+	case exchange.PlansDiscarded:
 		b.plans.doubt()
-	case moduleLoaded:
+	case exchange.ModuleLoaded:
 		b.modules = nil
-	case portalClosed:
+	case exchange.PortalClosed:
 		b.portalLeft = true
-	case replicaPosition:
+	case exchange.ReplicaPosition:
 		b.probeFailed(e.oid)
-	case statementClosed:
+	case exchange.StatementClosed:
 		b.mayStillHave(e.name)
 	}
 	if e.st == nil {
@@ -505,14 +507,14 @@ func (b *Backend) forget(e *expect) {
 
 // orphan drops the replies that are owed to a session.
 func (b *Backend) orphan(s *Session) {
-	for i := range b.queue.len() {
-		e := b.queue.at(i)
+	for i := range b.queue.Len() {
+		e := b.queue.At(i)
 		if e.s != s {
 			continue
 		}
-		e.wasted = e.role != optional && s.w.read // the replies to a prelude come only with the read's
-		if e.s = nil; e.role != client && s.w.seat == leadsWrites {
-			e.role = optional // whatever fails, it leaves the backend fit for the rest of the stack
+		e.wasted = e.role != exchange.Optional && s.w.read // the replies to a prelude come only with the read's
+		if e.s = nil; e.role != exchange.Client && s.w.seat == leadsWrites {
+			e.role = exchange.Optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -117,7 +118,7 @@ func (s *Session) basisHolds() bool {
 	}
 	s.compareNames()
 	if cause := w.basis.Outdated(); cause != "" {
-		s.fail(errNotReplayed(cause))
+		s.fail(failure.NotReplayed(cause))
 		return false
 	}
 	w.owesComparison = false

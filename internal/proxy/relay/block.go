@@ -1,5 +1,7 @@
 package relay
 
+import "holdfast/internal/proxy/relay/exchange"
+
 // backendBlock says how the backend's transaction block differs from the client's, which cursor.block follows.
 // Each attempt begins asClients.
 //
@@ -33,9 +35,9 @@ func (b *backendBlock) move(from, to backendBlock) (moved bool) {
 
 // wrap opens a block of the proxy's own.
 func (s *Session) wrap(why backendBlock) {
-	role := support
+	role := exchange.Support
 	if s.w.backendBlock = why; why == forTriggers {
-		role = closing
+		role = exchange.Closing
 	}
 	s.run(sqlBegin, role)
 }

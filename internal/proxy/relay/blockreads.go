@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -169,7 +170,7 @@ func (s *Session) bindAgain(p *portal) bool {
 	body.String()
 	alias, ok := s.present(body.String(), p.st, p.query, p.delegated)
 	if ok {
-		s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ""), alias), body.Rest...), 0), support)
+		s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ""), alias), body.Rest...), 0), exchange.Support)
 	}
 	return ok
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -59,7 +60,7 @@ func TestTooManySessionsAreNotListed(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.newClient()
 	w.relay.world = vastFleet{w}
-	w.want("the list", c.query("select count(*) from pg_stat_activity"), codeLimit)
+	w.want("the list", c.query("select count(*) from pg_stat_activity"), failure.CodeLimit)
 	w.want("a write", c.query(insertRow), "")
 }
 

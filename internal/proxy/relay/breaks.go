@@ -9,7 +9,7 @@ import (
 
 // noteBreak follows a connection's end for which the server gave no reason.
 func (b *Backend) noteBreak() {
-	if b.State >= pool.Closing || b.queue.len() == 0 || b.warned {
+	if b.State >= pool.Closing || b.queue.Len() == 0 || b.warned {
 		return
 	}
 	if s := b.served(); s != nil && s.w != nil && s.w.executed && s.w.began != 0 && !s.w.journal.Verifying() && !s.onlyAwaitsLock() {

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 // A read is on a replica as that dies, and moves to a primary that dies too.
@@ -14,8 +16,8 @@ func TestAReadIsNotBlamedForHostsThatAreLostTogether(t *testing.T) {
 	}{
 		"both hosts at once":                {agentsLost: []string{"a", "b"}},
 		"only one agent's end is heard":     {agentsLost: []string{"b"}},
-		"the servers alone, as by a defect": {want: codeSerialization},
-		"in turn, as for lack of memory":    {agentsLost: []string{"a", "b"}, apart: 600 * time.Millisecond, want: codeSerialization},
+		"the servers alone, as by a defect": {want: failure.CodeSerialization},
+		"in turn, as for lack of memory":    {agentsLost: []string{"a", "b"}, apart: 600 * time.Millisecond, want: failure.CodeSerialization},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, client := newElectorate(t, 1)
@@ -25,7 +27,7 @@ func TestAReadIsNotBlamedForHostsThatAreLostTogether(t *testing.T) {
 
 			breakOn := func(node string, after time.Duration) {
 				for range 1000 {
-					if b := client.s.backend; b != nil && b.queue.len() > 0 && client.s.w.executed {
+					if b := client.s.backend; b != nil && b.queue.Len() > 0 && client.s.w.executed {
 						w.want("the read's node", b.id.Node, node)
 						w.now += after
 						for _, s := range w.servers {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -86,21 +88,21 @@ func (s *Session) cancel() {
 	case w.seat.followed():
 		w.cancelSent = w.began // it is too late, unless the backend is lost
 	case w.joined > 0:
-		s.fail(errCanceled)
-	case w.pending > 0 && b != nil && b.queue.front().s == s:
+		s.fail(failure.Canceled)
+	case w.pending > 0 && b != nil && b.queue.Front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
 		w.cancelSent = w.began
 	case !w.started && w.wait == forRoom:
 		w.cancelOwed = w.began // its transaction may have committed, with only the Sync left to answer
 	case w.read, !w.started && w.wait != forInput:
-		s.fail(errCanceled)
+		s.fail(failure.Canceled)
 	case w.pending > 0 && b != nil:
 		w.cancelOwed = w.began // it is behind another session's commit
 	case w.wait == forPin:
-		s.wakeToRefuse(errCanceled)
+		s.wakeToRefuse(failure.Canceled)
 	case w.wait == forHub:
-		s.refuseSubscription(errCanceled)
+		s.refuseSubscription(failure.Canceled)
 	case w.wait != forInput:
 		w.cancelOwed = w.began // see stoppedByCancel
 	}
@@ -132,7 +134,7 @@ func (s *Session) stoppedByCancel() bool {
 	}
 	if s.caughtUp() {
 		w.cancelOwed = 0
-		s.refuse(errCanceled)
+		s.refuse(failure.Canceled)
 	}
 	return true
 }
@@ -142,7 +144,7 @@ func onlyCancelled(replies []byte) bool {
 	for msg := range wire.Messages(replies) {
 		switch replies = replies[len(msg):]; msg[0] {
 		case wire.ErrorResponse:
-			return len(replies) == 0 && string(wire.Field(msg, 'C')) == codeCanceled
+			return len(replies) == 0 && string(wire.Field(msg, 'C')) == failure.CodeCanceled
 		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.NoticeResponse:
 			return false
 		}
@@ -191,9 +193,9 @@ func (b *Backend) signalFailed(err error) {
 // desert hangs up on a backend that is working for nobody, and stops any client's statement there.
 func (b *Backend) desert() {
 	running := false
-	for i := range b.queue.len() {
-		e := b.queue.at(i)
-		running = running || e.role == client && e.reads != replicaPosition
+	for i := range b.queue.Len() {
+		e := b.queue.At(i)
+		running = running || e.role == exchange.Client && e.reads != exchange.ReplicaPosition
 	}
 	if b.retire(); running {
 		b.r.stopDeserted(b.id, b.r.now+b.r.cfg.Hold)
@@ -226,13 +228,13 @@ func (s *Session) outlastsCancel() bool {
 func (r *Relay) stopWastedReads() {
 	for i := 0; i < len(r.backends); i++ {
 		b := r.backends[i]
-		if b.State != pool.Busy || b.queue.len() == 0 || b.cancels > 0 || r.now-b.Progress < max(pool.Stall, b.Line.Patience()) {
+		if b.State != pool.Busy || b.queue.Len() == 0 || b.cancels > 0 || r.now-b.Progress < max(pool.Stall, b.Line.Patience()) {
 			continue
 		}
-		if s := b.queue.front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
+		if s := b.queue.Front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
 			s.checkFresh() // no more evidence can come
 		}
-		if b.State == pool.Busy && b.queue.len() > 0 && (b.queue.front().wasted || b.queue.front().s.outlastsCancel()) {
+		if b.State == pool.Busy && b.queue.Len() > 0 && (b.queue.Front().wasted || b.queue.Front().s.outlastsCancel()) {
 			b.evict()
 			b.signal()
 			b.Progress = r.now

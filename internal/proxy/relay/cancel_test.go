@@ -3,10 +3,12 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 func TestALateCancelSparesALaterRequest(t *testing.T) {
-	for late, want := range map[time.Duration]string{0: codeCanceled, time.Nanosecond: ""} {
+	for late, want := range map[time.Duration]string{0: failure.CodeCanceled, time.Nanosecond: ""} {
 		w := newSimulation(t, 1, 4)
 		c := w.newClient()
 		w.want("a first read", c.query(readCount), "")
@@ -55,6 +57,6 @@ func TestAQueryStopsThoughItsSignalWasDropped(t *testing.T) {
 	w.want("the block", c.query("begin")+c.query(insertRow), "")
 	c.s.Receive(simpleQuery("savepoint a;" + insertRow))
 	w.relay.Cancel(c.s.key)
-	w.want("the Query", c.answer(), codeCanceled)
+	w.want("the Query", c.answer(), failure.CodeCanceled)
 	w.want("the next requests", c.query("rollback")+c.query(insertRow), "")
 }

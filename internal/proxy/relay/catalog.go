@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/control"
@@ -177,7 +178,7 @@ func (r *Relay) heardOf(db *database, err error) {
 func (r *Relay) endSessionsOf(db *database) {
 	for _, s := range r.sessions {
 		if s.class.db == db {
-			s.dismiss(newError(codeAdminShutdown, `terminating connection because database "%s" has been dropped or takes no connections`, db.name))
+			s.dismiss(failure.New(failure.CodeAdminShutdown, `terminating connection because database "%s" has been dropped or takes no connections`, db.name))
 		}
 	}
 	db.generation, db.grace, db.loaded, db.changing = 0, 0, false, effects.Changes{} // another may take its name

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -44,7 +45,7 @@ func (s *Session) readChain(commits bool) {
 	if !commits && s.w.delta.HasSavepoint() {
 		s.closeBlock(sqlRollbackAndChain) // a failed block answers no query, and a savepoint's choices do not outlast it
 	}
-	s.readValues(characteristics[:], closing)
+	s.readValues(characteristics[:], exchange.Closing)
 	s.flush() // the commit may be the last that the backend does
 }
 

@@ -1,6 +1,8 @@
 package relay
 
-var errOtherCluster = explained(newError(codeAdminShutdown, "terminating connection because the cluster has been founded again"),
+import "holdfast/internal/proxy/relay/failure"
+
+var errOtherCluster = failure.Explained(failure.New(failure.CodeAdminShutdown, "terminating connection because the cluster has been founded again"),
 	"The database may have been restored from a backup.", "Connect again.")
 
 // leaveCluster ends all that the relay has of a cluster in whose place another stands. That one's
@@ -9,7 +11,7 @@ func (r *Relay) leaveCluster() {
 	r.log.Warn("the cluster has been founded again, so all sessions end", "sessions", r.Clients())
 	for _, s := range r.sessions {
 		if s.mayHaveCommitted() {
-			s.end(errCommitUnknown)
+			s.end(failure.CommitUnknown)
 		} else {
 			s.end(errOtherCluster)
 		}

@@ -3,6 +3,8 @@ package relay
 import (
 	"strings"
 	"testing"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 func TestSessionsEndWithTheirCluster(t *testing.T) {
@@ -17,7 +19,7 @@ func TestSessionsEndWithTheirCluster(t *testing.T) {
 	w.view.Cluster, w.view.Epoch = "restored", 102
 	w.promote()
 	w.quorumDelay = 1
-	for code, c := range map[string]simpleClient{codeAdminShutdown: idle, codeOutcomeUnknown: committing} {
+	for code, c := range map[string]simpleClient{failure.CodeAdminShutdown: idle, failure.CodeOutcomeUnknown: committing} {
 		if told := string(c.link.out); !c.link.eof || !strings.Contains(told, "C"+code) {
 			t.Errorf("a client that should have FATAL %s has %q", code, told)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -206,19 +207,19 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 	return discards
 }
 
-func (s *Session) discardPlans(role role) {
-	s.run(sqlDiscardPlans, role).reads = plansDiscarded
+func (s *Session) discardPlans(role exchange.Role) {
+	s.run(sqlDiscardPlans, role).reads = exchange.PlansDiscarded
 }
 
 // runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
-func (s *Session) runAheadOf(stmts []effects.Statement, send func(role)) {
+func (s *Session) runAheadOf(stmts []effects.Statement, send func(exchange.Role)) {
 	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !anyOf(stmts, effects.NeedsBlock)) {
-		send(support)
+		send(exchange.Support)
 		return
 	}
-	s.run(sqlBegin, prelude) // with no level, since a Parse may have taken the snapshot
-	send(prelude)
-	s.run(sqlCommit, prelude)
+	s.run(sqlBegin, exchange.Prelude) // with no level, since a Parse may have taken the snapshot
+	send(exchange.Prelude)
+	s.run(sqlCommit, exchange.Prelude)
 	s.w.implicit = false
 }
 

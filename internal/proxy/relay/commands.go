@@ -3,6 +3,8 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -46,7 +48,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 		return shares, shares && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
 		if w.wrapped() {
-			s.refuse(errNeedsBlock(savepointCommands[st.Kind]))
+			s.refuse(failure.NeedsBlock(savepointCommands[st.Kind]))
 			return true, false
 		}
 		if w.inLostBlock() {
@@ -68,7 +70,7 @@ func (s *Session) usable() bool {
 		return false
 	}
 	if s.w.status == wire.Failed {
-		s.refuse(errFailedBlock)
+		s.refuse(failure.FailedBlock)
 		return false
 	}
 	return true
@@ -108,9 +110,9 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 			if s.enter(nil, nil, nil) {
 				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
 				if w.options = amended; w.block {
-					s.warn(warnInBlock)
+					s.warn(failure.WarnInBlock)
 				}
-				s.run(begin, support)
+				s.run(begin, exchange.Support)
 			}
 			return false
 		}
@@ -134,7 +136,7 @@ func (s *Session) openBlock() {
 	w := s.w
 	level := effects.DefaultIsolation
 	if w.block {
-		s.run(w.begin, support).reads = blockOpened
+		s.run(w.begin, exchange.Support).reads = exchange.BlockOpened
 		level = w.beginFx.Isolation
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
@@ -142,7 +144,7 @@ func (s *Session) openBlock() {
 		// A reload may have raised the default, and nothing reports that.
 		if w.own |= owesIsolation; !w.block {
 			s.askFacts(w.owedIsolation(), 0)
-			s.send(syncMessage, support) // from PostgreSQL 18 the batch would otherwise count as a block
+			s.send(syncMessage, exchange.Support) // from PostgreSQL 18 the batch would otherwise count as a block
 		}
 	}
 }
@@ -151,7 +153,7 @@ func (s *Session) openBlock() {
 func (s *Session) gotIsolation(level []byte) {
 	if w := s.w; isSnapshot(string(level)) {
 		if w.snapshot = true; w.ran && w.journal.Verifying() {
-			s.fail(errNotReplayed(replay.SnapshotIsolation))
+			s.fail(failure.NotReplayed(replay.SnapshotIsolation))
 		}
 	}
 }
@@ -159,7 +161,7 @@ func (s *Session) gotIsolation(level []byte) {
 // failBlock makes the backend's new block a failed one, as the client's is. The
 // server then decides which error each further request deserves.
 func (s *Session) failBlock() {
-	s.send(s.r.named(wire.Describe, 'S', noStatement), optional)
+	s.send(s.r.named(wire.Describe, 'S', noStatement), exchange.Optional)
 	s.w.commit.Fail()
 	s.endSegment()
 }
@@ -167,7 +169,7 @@ func (s *Session) failBlock() {
 // reopenBlock gives the backend a failed block, after an error at the BEGIN that the client has
 // long had its answer to. Or the client's next statements would each commit on their own.
 func (s *Session) reopenBlock() {
-	s.run(sqlBegin, support).reads = blockOpened
+	s.run(sqlBegin, exchange.Support).reads = exchange.BlockOpened
 	s.failBlock()
 }
 
@@ -186,7 +188,7 @@ func isSnapshot(level string) bool { return level != "read committed" && level !
 func (s *Session) endBlock(st *effects.Statement) bool {
 	w := s.w
 	if st.Chain && !w.block {
-		s.refuse(errNeedsBlock(commandTag(st.Kind == effects.Commit) + " AND CHAIN"))
+		s.refuse(failure.NeedsBlock(commandTag(st.Kind == effects.Commit) + " AND CHAIN"))
 		return false
 	}
 	if !w.block {
@@ -194,7 +196,7 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 			return false
 		}
 		if !w.warned {
-			s.warn(warnNoBlock)
+			s.warn(failure.WarnNoBlock)
 			w.warned = w.started
 		}
 	}
@@ -253,7 +255,7 @@ func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool)
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
-		s.refuse(errNoStatement(st.Name))
+		s.refuse(failure.NoStatement(st.Name))
 		return false
 	}
 	if (w.block || more || !w.script.active && !w.deallocatesAlone(st.Kind)) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
@@ -296,14 +298,14 @@ func (s *Session) standInForCommand() {
 		}
 	}
 	if follows {
-		s.run(sqlIsolation, support)
+		s.run(sqlIsolation, exchange.Support)
 	} else {
-		s.sendClose('S', noStatement, support)
+		s.sendClose('S', noStatement, exchange.Support)
 	}
 }
 
 // takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
-func (s *Session) takeSnapshot() { s.run(sqlGet[1], support, []byte("role")) }
+func (s *Session) takeSnapshot() { s.run(sqlGet[1], exchange.Support, []byte("role")) }
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {

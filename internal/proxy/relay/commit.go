@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -110,9 +112,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 // closeBlock runs COMMIT or ROLLBACK. A statement timeout that fires too late to stop
 // it fails the next message, which is the Close of its portal, and says nothing of the outcome.
 func (s *Session) closeBlock(st *session.Statement) {
-	s.run(s.commitAsWritten(st), closing)
+	s.run(s.commitAsWritten(st), exchange.Closing)
 	queue := &s.backend.queue
-	queue.at(queue.len() - 1).role = optional
+	queue.At(queue.Len() - 1).role = exchange.Optional
 }
 
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
@@ -129,7 +131,7 @@ func (s *Session) mark() {
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
 	if (!async || r.logFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
 		if !late || !w.triggersMaySet {
-			s.readSettings(closing)
+			s.readSettings(exchange.Closing)
 		}
 		s.flush()
 	} else if b := s.backend; !async && b.checks.Pending(w.check) && b.Line.Waiting() > 0 {
@@ -153,23 +155,23 @@ func (s *Session) mark() {
 func (s *Session) sendEpilogue() {
 	w := s.w
 	if w.epilogue = sent; w.own.has(putOffCheck) {
-		s.checkSchema(optional) // a failed block could not run it
+		s.checkSchema(exchange.Optional) // a failed block could not run it
 	}
 	s.endNotificationsAfter()
 	w.holdings.text.mirror.sendAtEnd(s)
 	w.holdings.text.watch.sendAtEnd(s)
-	s.readSettings(epilogue)
+	s.readSettings(exchange.Epilogue)
 	s.takeSequencesBack()
-	s.relistStatements(epilogue)
+	s.relistStatements(exchange.Epilogue)
 	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.inspects() { // even plain DDL, by a default search path
 		s.readHoldings()
 		s.listLocksAtEnd()
 	}
 	if w.commit.Risk().Barrier {
-		s.run(sqlBarrier, epilogue)
-		s.send(syncMessage, epilogue).reads = barrierDone
+		s.run(sqlBarrier, exchange.Epilogue)
+		s.send(syncMessage, exchange.Epilogue).reads = exchange.BarrierDone
 	} else if w.open {
-		s.send(syncMessage, epilogue)
+		s.send(syncMessage, exchange.Epilogue)
 	}
 	s.readSequences()
 }
@@ -238,8 +240,8 @@ func (s *Session) settle() {
 	case w.backendStatus == wire.Failed && (w.wrapped() || w.backendBlock == toRollBack):
 		w.backendBlock, w.rollbacks = toRollBack, w.rollbacks+1 // a cancel can fail this too
 		w.commit.RollBack()
-		s.run(sqlRollback, epilogue)
-		s.send(syncMessage, epilogue).reads = transactionOver
+		s.run(sqlRollback, exchange.Epilogue)
+		s.send(syncMessage, exchange.Epilogue).reads = exchange.TransactionOver
 		s.sendEpilogue()
 	case w.backendStatus != wire.Idle:
 		s.stayInBlock()
@@ -330,7 +332,7 @@ func (s *Session) finish() {
 func (s *Session) conclude() {
 	w := s.w
 	if !w.commit.Settled() {
-		s.fail(errCommitUnknown)
+		s.fail(failure.CommitUnknown)
 		return
 	}
 	w.delta.KeepSequences(&s.sequences)
@@ -375,4 +377,6 @@ func (s *Session) acknowledge() {
 }
 
 // endBlockBy has the backend's block rolled back, and the client's fail by an error of the proxy's.
-func (w *work) endBlockBy(err *wire.Error) { w.refused, w.backendBlock = repeated(err), toRollBack }
+func (w *work) endBlockBy(err *wire.Error) {
+	w.refused, w.backendBlock = failure.Repeated(err), toRollBack
+}

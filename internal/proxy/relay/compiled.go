@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -80,7 +81,7 @@ func (c *compiled) speaks(s *Session) bool {
 	return c.dialect.isFreeFor(s) || s.told == nil || c.dialect.is(s.dialect())
 }
 
-var errCompiledForAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "a function has been compiled under other settings or another definition")),
+var errCompiledForAnother = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "a function has been compiled under other settings or another definition")),
 	"Its meaning depends on those, and the transaction is tied to that server connection.", "Run the transaction again, or connect again.")
 
 // choiceBy identifies the session's values of some settings, as the statements will find them.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -134,7 +135,7 @@ func (s *Session) checkComputed(stmts []effects.Statement, bind []byte) step {
 	return step{}
 }
 
-var errBothComputed = explained(newError(codeNotRunnable, "cannot tell whether a setting with a computed name is unset or empty"),
+var errBothComputed = failure.Explained(failure.New(failure.CodeNotRunnable, "cannot tell whether a setting with a computed name is unset or empty"),
 	"The session has also set settings by computed names, on a server connection that it shared with others.",
 	"Read it within nullif(..., ''), or give either name as a constant or a bound value.")
 

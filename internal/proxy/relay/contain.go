@@ -3,6 +3,7 @@ package relay
 import (
 	"runtime/debug"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
@@ -11,7 +12,7 @@ import (
 // state belongs to one session and its backend, so those are given up and the rest go on.
 // What breaks in the pools or the frontier still ends the process.
 
-var errBroken = withSeverity(wire.SeverityFatal, explained(because(replay.InternalError, newError(codeInternal, "the proxy has met an internal error")),
+var errBroken = failure.WithSeverity(wire.SeverityFatal, failure.Explained(failure.Because(replay.InternalError, failure.New(failure.CodeInternal, "the proxy has met an internal error")),
 	"Its log has the details.", "Connect again."))
 
 // guarded runs some of a session's rules.
@@ -50,7 +51,7 @@ func (s *Session) endAfterPanic(b *Backend) {
 	}
 	// Some drivers run a statement again after a FATAL alone.
 	if w := s.w; !s.closed && s.told != nil && w != nil && w.began != 0 && !w.read {
-		s.client.Interrupt(s.report(errCommitUnknown))
+		s.client.Interrupt(s.report(failure.CommitUnknown))
 		s.partlyDone = false // it has had its 08007
 	}
 	s.end(errBroken)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"weak"
 
+	"holdfast/internal/proxy/relay/failure"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
@@ -23,7 +25,7 @@ func TestAPanicEndsOnlyItsSession(t *testing.T) {
 			other.query("begin; insert into t values (2)")
 
 			spoil(victim.s)
-			w.want("the victim's answer", victim.query("insert into t values (3)"), codeOutcomeUnknown)
+			w.want("the victim's answer", victim.query("insert into t values (3)"), failure.CodeOutcomeUnknown)
 			if !victim.link.eof || !bytes.Contains(victim.link.out, []byte("XX000")) || !strings.Contains(w.errorLog.String(), "contain_test.go") {
 				t.Errorf("the victim got %q, and the log has %s", victim.link.out, &w.errorLog)
 			}
@@ -51,7 +53,7 @@ func TestTheHeaviestSessionGoesFirstWhenMemoryRunsOut(t *testing.T) {
 	heavy.s.Receive(encode(&pgproto3.Parse{Name: "big", Query: readCount + strings.Repeat(" ", 100<<10)}, &pgproto3.Sync{}))
 	w.want("the Parse", heavy.answer(), "")
 	w.relay.Collected(w.relay.cfg.MaxMemory*5/8 + 50<<10)
-	if !heavy.link.eof || !bytes.Contains(heavy.link.out, []byte(codeLimit)) || light.query(readCount) != "" {
+	if !heavy.link.eof || !bytes.Contains(heavy.link.out, []byte(failure.CodeLimit)) || light.query(readCount) != "" {
 		t.Errorf("the heavy session got %q, and the light one %q", heavy.link.out, light.link.out)
 	}
 	if _, link := w.connect(); !link.eof {
@@ -71,7 +73,7 @@ func TestOneHeavySessionCostsOthersNeitherTheirLoginsNorTheirSessions(t *testing
 		w.want("the Parse", heavy.answer(), "")
 		for range 2 {
 			w.relay.Collected(w.relay.cfg.MaxMemory*eighths/8 + 50<<10)
-			if !heavy.link.eof || !bytes.Contains(heavy.link.out, []byte(codeLimit)) {
+			if !heavy.link.eof || !bytes.Contains(heavy.link.out, []byte(failure.CodeLimit)) {
 				t.Errorf("the heavy session got %q", heavy.link.out)
 			}
 			w.want("the light session's read", light.query(readCount), "")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -62,7 +63,7 @@ func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, typ
 	c := &s.w.holdings.copies
 	channel, payload, known := st.Notification(text, lexing, func(digits string) (string, bool) {
 		param, _ := strconv.Atoi(digits)
-		if len(bind) == 0 || param < 1 || param <= len(types) && !slices.Contains([]uint32{0, oidText, oidVarchar}, types[param-1]) {
+		if len(bind) == 0 || param < 1 || param <= len(types) && !slices.Contains([]uint32{0, exchange.OIDText, oidVarchar}, types[param-1]) {
 			return "", false
 		}
 		value, _ := boundValue(bind, param)

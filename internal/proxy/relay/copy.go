@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -41,7 +42,7 @@ func (s *Session) copyIn() {
 			s.diverged()
 			return
 		}
-		s.end(newError(codeProtocol, "unexpected message type 0x%02X during COPY from stdin", msg[0]))
+		s.end(failure.New(failure.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", msg[0]))
 		return
 	}
 	w.pos += len(msg)
@@ -77,7 +78,7 @@ func alike(p []byte, n, limit int) []byte {
 // mayGoOnAfterCopy reports whether what follows the COPY, which is usually the
 // commit, can travel with its CopyDone, as it would behind any other statement.
 func (s *Session) mayGoOnAfterCopy() bool {
-	w, e := s.w, s.backend.queue.front()
+	w, e := s.w, s.backend.queue.Front()
 	if w.pending != 1 || len(e.fx) != 1 || e.fx[0].Flags&(effects.CopyIn|effects.Unparsed) != effects.CopyIn {
 		return false // another COPY may follow in the same text
 	}

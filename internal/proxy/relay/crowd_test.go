@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -77,7 +78,7 @@ func (c *crowd) step() {
 func (c *crowd) take(m *member, msg []byte) {
 	switch took := c.w.now - m.since; {
 	case msg[0] == wire.ErrorResponse:
-		if m.refused = true; string(wire.Field(msg, 'C')) != codeTooMany {
+		if m.refused = true; string(wire.Field(msg, 'C')) != failure.CodeTooMany {
 			c.w.t.Fatalf("a client got %q", msg)
 		}
 	case msg[0] != wire.ReadyForQuery:

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -39,7 +40,7 @@ const (
 
 var nullElement = regexp.MustCompile(`NULL[,}]`)
 
-var sqlScrolls = session.Own(probe.Scrolls, oidText)
+var sqlScrolls = session.Own(probe.Scrolls, exchange.OIDText)
 
 // keptTypes have a text that any backend reads back to the same value, whatever DDL has run since. Their arrays follow them.
 var keptTypes = []uint32{
@@ -74,12 +75,12 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	}
 	result := &session.Result{Encoding: s.told.Lexing.Encoding}
 	w.holdings.cursor = &cursorCopy{Cursor: session.Cursor{Result: result, Name: declared.Name}, shape: shape}
-	s.run(sqlScrolls, closing, []byte(declared.Name)).reads = cursorScrolls
-	s.send(s.r.named(wire.Describe, 'P', declared.Name), closing).reads = cursorRows
-	s.sendExecuteOf(declared.Name, mostCursorRows+1, closing).reads = cursorRows
+	s.run(sqlScrolls, exchange.Closing, []byte(declared.Name)).reads = exchange.CursorScrolls
+	s.send(s.r.named(wire.Describe, 'P', declared.Name), exchange.Closing).reads = exchange.CursorRows
+	s.sendExecuteOf(declared.Name, mostCursorRows+1, exchange.Closing).reads = exchange.CursorRows
 }
 
-func (s *Session) sendExecuteOf(portal string, rows uint32, role role) *expect {
+func (s *Session) sendExecuteOf(portal string, rows uint32, role exchange.Role) *expect {
 	return s.send(wire.End(binary.BigEndian.AppendUint32(wire.AppendString(wire.Begin(nil, wire.Execute), portal), rows), 0), role)
 }
 
@@ -157,7 +158,7 @@ func (s *Session) copiedCursor() bool {
 		return false
 	}
 	c.closed = true
-	s.sendClose('P', c.Name, closing)
+	s.sendClose('P', c.Name, exchange.Closing)
 	return true
 }
 
@@ -186,7 +187,7 @@ func (s *Session) keepCursor() {
 }
 
 // sendRows has the backend read rows back into values, for a statement that begins as given. formats is the end of a Bind.
-func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, formats []byte, role role) *expect {
+func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, formats []byte, role exchange.Role) *expect {
 	columns, rest := columnsOf(result.Description), ""
 	if len(rows) == 0 {
 		nulls := append(make([]byte, wire.HeaderSize+2), bytes.Repeat([]byte{0xff}, 4*len(columns))...)
@@ -210,20 +211,20 @@ func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, 
 		s.bindOnce(arrayNullsPortal, restoreArrayNulls, noParameters, slices.Concat(noParameters, noParameters), role)
 		s.set("array_nulls", new("on"), true, role)
 	}
-	s.send(closeOwnPortal, role).reads = portalClosed
+	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
 	s.bindOnce(ownPortal, text, types, append(values, formats...), role)
 	if mayHaveNulls {
 		s.sendExecuteOf(arrayNullsPortal, 0, role)
 		s.sendClose('P', arrayNullsPortal, role)
 	}
 	s.send(executeOwnPortal, role)
-	s.send(closeOwnPortal, role).reads = portalClosed
+	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
 	s.sendClose('S', rowsStatement, role)
-	return s.backend.queue.at(s.backend.queue.len() - 3)
+	return s.backend.queue.At(s.backend.queue.Len() - 3)
 }
 
 // bindOnce parses a text as rowsStatement, and binds it. rest is the Bind's values, as text, and its results' formats.
-func (s *Session) bindOnce(portal, text string, types, rest []byte, role role) {
+func (s *Session) bindOnce(portal, text string, types, rest []byte, role exchange.Role) {
 	s.sendClose('S', rowsStatement, role) // an error may have left it
 	s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Parse), rowsStatement), text), types...), 0), role)
 	s.send(wire.End(slices.Concat(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), portal), rowsStatement), noParameters, rest), 0), role)
@@ -287,9 +288,9 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 	if !s.returnsCursors(stmts, bind, ahead) {
 		return
 	}
-	role := support
+	role := exchange.Support
 	if ahead {
-		role = prelude
+		role = exchange.Prelude
 		s.run(sqlBeginPrelude, role)
 	}
 	var failed, lent session.Cursors

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -44,12 +46,12 @@ func (s *Session) writtenOut(q *effects.Query, more bool, result *session.Result
 	case !s.join(q, more):
 	case asText && shown == nil:
 		for name := range result.Shaping.All() {
-			e := s.run(s.r.control([]byte("SHOW "+name)), support)
-			e.reads, e.name = outputSetting, name
+			e := s.run(s.r.control([]byte("SHOW "+name)), exchange.Support)
+			e.reads, e.name = exchange.OutputSetting, name
 		}
 		s.caughtUp()
 	default:
-		s.sendRows("", result, rows, formats, support).reads = rewrittenRows
+		s.sendRows("", result, rows, formats, exchange.Support).reads = exchange.RewrittenRows
 		s.giveUpSnapshot()
 		s.caughtUp()
 	}
@@ -89,7 +91,7 @@ func (s *Session) giveUpSnapshot() {
 	case w.used || w.delta.Len() > 0 || s.pin&session.HeldCursors != 0:
 		w.fetchedEarly = true
 	default: // the backend's block has done nothing else
-		s.run(sqlBeginAgain, support)
+		s.run(sqlBeginAgain, exchange.Support)
 	}
 }
 
@@ -101,5 +103,5 @@ func (s *Session) checkFetchedEarly() step {
 	return step{}
 }
 
-var errFetchedEarly = explained(newError(codeUnsupported, "the snapshot has been taken too early"),
+var errFetchedEarly = failure.Explained(failure.New(failure.CodeUnsupported, "the snapshot has been taken too early"),
 	"A query has written out the rows of a held cursor, in binary or under other settings.", "Fetch them first in the block, or after its first query.")

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -51,9 +52,9 @@ const codeDuplicateCursor = "42P03"
 
 var (
 	errNoScroll = &wire.Error{
-		Severity: wire.SeverityError, Code: codeNotRunnable, Message: "cursor can only scan forward", Hint: "Declare it with SCROLL option to enable backward scan.",
+		Severity: wire.SeverityError, Code: failure.CodeNotRunnable, Message: "cursor can only scan forward", Hint: "Declare it with SCROLL option to enable backward scan.",
 	}
-	errCursorEncoding = explained(newError(codeUnsupported, "a held cursor cannot be fetched in another client encoding than it was declared in"),
+	errCursorEncoding = failure.Explained(failure.New(failure.CodeUnsupported, "a held cursor cannot be fetched in another client encoding than it was declared in"),
 		"The cursor has not moved. The proxy keeps its rows.", "Set the encoding back, or declare the cursor again.")
 )
 
@@ -97,7 +98,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 	case command.Verb == effects.DeclareCursor && stmts[0].Flags&effects.NeedsBlock != 0 && s.w.standsAlone():
 		return false, false // the server refuses it before it looks at the name
 	case command.Verb == effects.DeclareCursor:
-		s.refuse(newError(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
+		s.refuse(failure.New(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
 		return true, false
 	case command.Verb == effects.CloseCursor:
 		if w := s.w; w.block && !w.snapshotTaken && !c.Returned {
@@ -142,7 +143,7 @@ func (s *Session) roomToFetch() bool {
 // fetch moves a cursor. If it returns nil, the session is waiting or the request has failed.
 func (s *Session) fetch(q *effects.Query, more bool, c *session.Cursor, command effects.CursorCommand, formats []byte) *fetched {
 	if c.Failed {
-		s.refuse(errPortalDone([]byte(c.Name)))
+		s.refuse(failure.PortalDone([]byte(c.Name)))
 		return nil
 	}
 	rows := c.Fetch(command)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 )
@@ -63,6 +64,6 @@ func (s *Session) provesAhead(stmts []effects.Statement) bool {
 }
 
 // proveProxy tells it. Without that, DDL only takes as long as on a direct connection.
-func (s *Session) proveProxy(role role) {
-	s.set(probe.AnnouncedSetting, new(probe.ProxyProof(s.class.db.watched.secret, s.backend.id.PID)), role != prelude, role)
+func (s *Session) proveProxy(role exchange.Role) {
+	s.set(probe.AnnouncedSetting, new(probe.ProxyProof(s.class.db.watched.secret, s.backend.id.PID)), role != exchange.Prelude, role)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
@@ -68,9 +69,9 @@ func (s *Session) waitedToPrepare() time.Duration {
 // as a starved proxy's does, must not make overload look like an outage.
 func (w waits) refusal() *wire.Error {
 	if w.total-w.queued < w.total/10 {
-		return errNoBackend
+		return failure.NoBackend
 	}
-	return errNoPrimary
+	return failure.NoPrimary
 }
 
 // noteWait counts some time as waited, and returns the total.
@@ -244,7 +245,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.due != 0 && r.now >= w.due:
 			s.timedOut()
 		case w.wait == forBackend && s.queuedTooLong(waited):
-			s.fail(errNoBackend)
+			s.fail(failure.NoBackend)
 		case w.wait == forBackend:
 			s.tendRescue()
 			s.leaveStalledPool()
@@ -281,7 +282,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case w.clientIdle() || s.client.Buffered() > 0:
 			w.due = r.now + r.holdLimit()
 		case r.now >= w.due:
-			s.fail(errNotReplayed(replay.TooSlow))
+			s.fail(failure.NotReplayed(replay.TooSlow))
 		}
 	case forPin:
 		if r.pinWaiters++; s.mayPin() {
@@ -289,7 +290,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		} else if s.told == nil {
 			s.checkLoginWait()
 		} else if s.queuedTooLong(s.noteWait(elapsed)) {
-			s.wakeToRefuse(errTooManyPins)
+			s.wakeToRefuse(failure.TooManyPins)
 		} else if !w.started && s.backend != nil && r.now-w.since >= pool.Stall && s.class.Primary.First() != nil {
 			s.release() // those who have the pins may need another backend to get on
 			w.servedFor = 0
@@ -304,7 +305,7 @@ func (s *Session) checkSubscription(elapsed time.Duration) {
 		return
 	}
 	if waited := s.noteWait(elapsed); r.serving() && s.queuedTooLong(waited) {
-		s.refuseSubscription(errNoBackend)
+		s.refuseSubscription(failure.NoBackend)
 	} else if !r.serving() && waited >= r.holdLimit() {
 		s.refuseSubscription(s.w.waits.refusal())
 	}
@@ -318,16 +319,16 @@ func (w *work) clientIdle() bool {
 func (s *Session) timedOut() {
 	switch w := s.w; {
 	case w.journal.Verifying() && w.clientIdle():
-		s.fail(errNotReplayed(replay.NoPrimary))
+		s.fail(failure.NotReplayed(replay.NoPrimary))
 	case w.wait == forBackend && s.r.serving():
-		s.fail(errNoBackend) // a primary came in time, but its queue was too long
+		s.fail(failure.NoBackend) // a primary came in time, but its queue was too long
 	case w.wait == forSafe && s.r.serving() && w.waits.request == w.began && w.waits.queued >= s.r.holdLimit():
-		s.fail(errNoBackend) // a queue has left it only a moment for the quorum
+		s.fail(failure.NoBackend) // a queue has left it only a moment for the quorum
 	case w.wait == forPrimary && s.r.serving() && w.awaitsExposure():
 		s.fail(errNoTurn)
 	case !w.started && !w.recovered:
 		s.fail(w.waits.refusal())
 	default:
-		s.fail(errNoPrimary)
+		s.fail(failure.NoPrimary)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
@@ -53,7 +55,7 @@ func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
 			holder.query("commit")
 			w.want("it has been sent", c.s.w.started, true)
 			fail(w)
-			if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary {
+			if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary {
 				t.Errorf("it got %q", code)
 			}
 		})
@@ -77,7 +79,7 @@ func TestTheWaitForAVerdictCountsFromTheStartOfTheOutage(t *testing.T) {
 		w.crash()
 		w.play(20 * time.Millisecond)
 		w.want("it waits for a verdict under the lease", c.s.w.wait == forVerdict && w.relay.serving(), true)
-		if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-sent < 9*time.Second {
+		if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary || w.now-sent < 9*time.Second {
 			t.Errorf("after %q it got %q in %v", before, code, w.now-sent)
 		}
 	}
@@ -115,7 +117,7 @@ func TestTheWaitToPrepareCountsTowardsTheWaitToExecute(t *testing.T) {
 					w.crash()
 					c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
 				}
-				if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-sent < 9*time.Second {
+				if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary || w.now-sent < 9*time.Second {
 					t.Errorf("it got %q after %v", code, w.now-sent)
 				}
 			})
@@ -140,7 +142,7 @@ func TestARefusedPrepareIsHeldAgainWhenItIsRepeated(t *testing.T) {
 				}
 				w.crash()
 			}
-			if code := c.await(sent); code != codeNoPrimary || w.now-sent < 9*time.Second {
+			if code := c.await(sent); code != failure.CodeNoPrimary || w.now-sent < 9*time.Second {
 				t.Errorf("try %d got %q after %v", try, code, w.now-sent)
 			}
 		}
@@ -148,7 +150,7 @@ func TestARefusedPrepareIsHeldAgainWhenItIsRepeated(t *testing.T) {
 }
 
 func TestAMomentWithoutALeaseDoesNotMakeAQueueAnOutage(t *testing.T) {
-	for queued, want := range map[time.Duration]string{7 * time.Second: codeNoPrimary, 9 * time.Second: codeTooMany} {
+	for queued, want := range map[time.Duration]string{7 * time.Second: failure.CodeNoPrimary, 9 * time.Second: failure.CodeTooMany} {
 		w := newSimulation(t, 1, 1)
 		c := w.newClient()
 		blockQueue(w)
@@ -162,8 +164,8 @@ func TestAMomentWithoutALeaseDoesNotMakeAQueueAnOutage(t *testing.T) {
 
 func TestAListenIsRefusedInTimeAndCanBeRepeated(t *testing.T) {
 	for want, fail := range map[string]func(*simulation){
-		codeTooMany:   func(*simulation) {},
-		codeNoPrimary: (*simulation).crash,
+		failure.CodeTooMany:   func(*simulation) {},
+		failure.CodeNoPrimary: (*simulation).crash,
 	} {
 		t.Run(want, func(t *testing.T) {
 			w := newSimulation(t, 1, 2)
@@ -219,7 +221,7 @@ func TestAReplyThatIsHeldAfterALongWaitIsRefusedInTime(t *testing.T) {
 	w.wait(6 * time.Second)
 	hog.s.Closed()
 	w.lagBy(5*time.Second, func() bool { return c.s.w == nil || c.s.w.wait == forInput })
-	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	w.want("it came in time", w.now-sent <= w.relay.cfg.Hold, true)
 }
 
@@ -259,7 +261,7 @@ func TestTheTransactionsOfARequestShareItsTime(t *testing.T) {
 			w.play(time.Second)
 			w.want("the first has committed", c.s.partlyDone, true)
 			w.crash()
-			w.want("the answer", c.await(sent+time.Second), codeOutcomeUnknown) // a wait for a row does not count
+			w.want("the answer", c.await(sent+time.Second), failure.CodeOutcomeUnknown) // a wait for a row does not count
 		})
 	}
 }
@@ -292,7 +294,7 @@ func TestAListenIsNotRefusedForTheWaitOfAnother(t *testing.T) {
 		sent := w.now
 		w.play(8 * time.Second)
 		second.query("listen a")
-		w.want("the first", first.await(sent), codeNoPrimary)
+		w.want("the first", first.await(sent), failure.CodeNoPrimary)
 		w.play(2 * time.Second)
 		w.promote()
 		w.want("the second", second.await(w.now), "")
@@ -321,7 +323,7 @@ func TestAWaiterForAnAdvisoryLockHasOneLimitForAllOutages(t *testing.T) {
 		if len(c.link.out) == 0 || waited < hold-outage {
 			t.Errorf("after outages of %v it has had %q", waited, c.link.answers())
 		}
-		if code := c.answer(); code != codeOutcomeUnknown && code != codeNoPrimary {
+		if code := c.answer(); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary {
 			t.Errorf("it got %q", code)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -118,7 +119,7 @@ func (s *Session) unlikeSetting(stmts []effects.Statement, bind []byte) string {
 func (s *Session) keepsDefaults(stmts []effects.Statement, bind []byte) bool {
 	name := s.unlikeSetting(stmts, bind)
 	if name != "" {
-		s.fail(errStateLost(replay.SessionSettings, lostDefault(name)))
+		s.fail(failure.StateLost(replay.SessionSettings, lostDefault(name)))
 	}
 	return name == ""
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -49,13 +51,13 @@ func (s *Session) fireDeferred() {
 	if w.own |= firedDeferred; !w.inBlock() {
 		s.wrap(forTriggers) // or the server would log a warning for each of the two
 	}
-	s.run(sqlLiftLimit, closing)
+	s.run(sqlLiftLimit, exchange.Closing)
 	if !w.defersText() {
-		s.run(sqlFireDeferred, closing)
+		s.run(sqlFireDeferred, exchange.Closing)
 		return
 	}
 	s.watchStatements()
-	s.run(sqlFireDeferred, closing)
+	s.run(sqlFireDeferred, exchange.Closing)
 	s.backend.doubtStatements()
 }
 
@@ -82,9 +84,9 @@ func (w *work) leavesDeferred() bool {
 // sendMarkerFirst is sendMarker for those, which keep the client's lock_timeout.
 func (s *Session) sendMarkerFirst() {
 	const name = "lock_timeout"
-	s.run(sqlCopy, closing, []byte(keptPrefix+name), []byte(name))
+	s.run(sqlCopy, exchange.Closing, []byte(keptPrefix+name), []byte(name))
 	s.sendMarker()
-	s.run(sqlCopy, closing, []byte(name), []byte(keptPrefix+name))
+	s.run(sqlCopy, exchange.Closing, []byte(name), []byte(keptPrefix+name))
 }
 
 // excuseLongCommit comes ahead of the marker if the commit may first have to run triggers, or a WITH HOLD cursor to its end.
@@ -92,8 +94,8 @@ func (s *Session) sendMarkerFirst() {
 func (s *Session) excuseLongCommit() {
 	const cursor = effects.Acquires | effects.ForceMarker
 	if w := s.w; w.flags&cursor == cursor || w.leavesDeferred() {
-		if s.run(sqlLongCommit, closing); w.exposure != nil || w.flags&effects.Writes == 0 {
-			s.run(sqlInterruptible, closing)
+		if s.run(sqlLongCommit, exchange.Closing); w.exposure != nil || w.flags&effects.Writes == 0 {
+			s.run(sqlInterruptible, exchange.Closing)
 		}
 	}
 }
@@ -101,8 +103,8 @@ func (s *Session) excuseLongCommit() {
 // maxCommitNotices bounds the bytes of a commit's notices, which are held until its outcome is known.
 const maxCommitNotices = 8 << 20
 
-var warnNoticesDropped = withSeverity(wire.SeverityWarning,
-	newError(codeWarning, "the notices of this commit exceed the proxy's limit of %d bytes, and the rest are dropped", maxCommitNotices))
+var warnNoticesDropped = failure.WithSeverity(wire.SeverityWarning,
+	failure.New(failure.CodeWarning, "the notices of this commit exceed the proxy's limit of %d bytes, and the rest are dropped", maxCommitNotices))
 
 // commitNotice takes one of those.
 func (s *Session) commitNotice(msg []byte) {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -12,8 +13,8 @@ import (
 // So the session keeps none that code has left at its default, and keeps its backend for one that code has changed.
 
 var (
-	sqlSource  = session.Own(probe.Source, oidText)
-	sqlVisible = session.Own(probe.Visible, oidText)
+	sqlSource  = session.Own(probe.Source, exchange.OIDText)
+	sqlVisible = session.Own(probe.Visible, exchange.OIDText)
 )
 
 // noteSetByCode follows a statement whose code may change a setting, or leave it at its default, where a reload must still reach it.
@@ -26,19 +27,19 @@ func (s *Session) noteSetByCode(name string) {
 }
 
 // readSources follows the reading of the values.
-func (s *Session) readSources(role role) {
+func (s *Session) readSources(role exchange.Role) {
 	if !s.listsSettings(role) {
 		return
 	}
 	for c := range s.w.delta.Each(session.ByCode) {
 		e := s.run(sqlSource, role, []byte(c.Name))
-		e.reads, e.name = settingSource, c.Name
+		e.reads, e.name = exchange.SettingSource, c.Name
 	}
 }
 
 func (s *Session) gotSource(e *expect, row *wire.Reader) {
 	w, atDefault, forbidden := s.w, isTrue(row.Value()), isTrue(row.Value())
-	if w.delta.ReadSource(e.name, atDefault); !atDefault && forbidden && e.role == epilogue {
+	if w.delta.ReadSource(e.name, atDefault); !atDefault && forbidden && e.role == exchange.Epilogue {
 		w.opaque = w.opaque || s.hasRoomToPin()
 	}
 }
@@ -47,8 +48,8 @@ func (s *Session) hasRoomToPin() bool { return s.pin != 0 || s.r.pinned < pool.M
 
 // readPrivileged asks, in the epilogue, for a setting that not every user may read.
 func (s *Session) readPrivileged(name string) {
-	e := s.run(sqlVisible, epilogue, []byte(name))
-	e.reads, e.name = privilegedValue, name
+	e := s.run(sqlVisible, exchange.Epilogue, []byte(name))
+	e.reads, e.name = exchange.PrivilegedValue, name
 }
 
 // gotPrivileged leaves a value that cannot be read to the backend, which the session must then keep.

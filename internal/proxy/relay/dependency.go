@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -213,7 +214,7 @@ func (d *dependencies) notePortalOver(name string) {
 func (s *Session) mayFetch(name []byte, limit int) bool {
 	w, p := s.w, s.w.portals.get(name)
 	if cause := w.basis.FetchRefusal(); cause != "" && p != nil && p.sent && p.replayed {
-		s.fail(errNotReplayed(cause))
+		s.fail(failure.NotReplayed(cause))
 		return false
 	}
 	if p != nil && p.sent || limit > 0 && (limit > 1 || len(name) > 0) {

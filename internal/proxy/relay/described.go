@@ -3,6 +3,8 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -25,8 +27,8 @@ func parsedText(st *session.Statement) []byte {
 // noteColumns follows a client's Parse. An EXECUTE is described for good as what it names at that time.
 func (s *Session) noteColumns(st *session.Statement) {
 	if stmts := st.Query.Statements; len(stmts) == 1 && stmts[0].Kind == effects.Execute {
-		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), support)
-		e.reads, e.st, e.name = firstColumns, st, st.Alias
+		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), exchange.Support)
+		e.reads, e.st, e.name = exchange.FirstColumns, st, st.Alias
 	}
 }
 
@@ -47,7 +49,7 @@ func (s *Session) keptItsColumns(st *session.Statement) bool {
 	if w.changedShape != st {
 		return true
 	}
-	if s.refuse(errResultChanged); w.refusal != nil {
+	if s.refuse(failure.ResultChanged); w.refusal != nil {
 		w.changedShape = nil
 	}
 	return false
@@ -65,8 +67,8 @@ func (s *Session) mirrorToRun(name string, st *session.Statement) bool {
 		return true
 	}
 	b.statements[name].shape = st.Shape // until the description says otherwise
-	e := s.send(s.r.named(wire.Describe, 'S', name), support)
-	if e.reads, e.st, e.name = statementShape, st, name; st.Checked == s.class.db.changes {
+	e := s.send(s.r.named(wire.Describe, 'S', name), exchange.Support)
+	if e.reads, e.st, e.name = exchange.StatementShape, st, name; st.Checked == s.class.db.changes {
 		return true
 	}
 	s.w.checking = st

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -41,7 +42,7 @@ func (r *respite) take() (owed bool) {
 	return owed
 }
 
-var errDisplaced = explained(because(replay.OverLimit, newError(codeSerialization, "could not serialize access due to a shortage of backends")),
+var errDisplaced = failure.Explained(failure.Because(replay.OverLimit, failure.New(failure.CodeSerialization, "could not serialize access due to a shortage of backends")),
 	"The transaction was rolled back to make way for others, just as its wait for a lock ended.", "Run the transaction again.")
 
 // mayBeTakenBack reports whether a rollback would leave nothing of the attempt, and its client has seen nothing that a second run could contradict.
@@ -54,7 +55,7 @@ func (s *Session) mayBeTakenBack() bool {
 
 // mayMakeWay reports whether the backend is working for one client, who could start over.
 func (b *Backend) mayMakeWay() bool {
-	if b.State != pool.Busy || len(b.users) != 1 || b.queue.len() == 0 || b.queue.front().s != b.users[0] || b.cancels > 0 {
+	if b.State != pool.Busy || len(b.users) != 1 || b.queue.Len() == 0 || b.queue.Front().s != b.users[0] || b.cancels > 0 {
 		return false
 	}
 	s := b.users[0]

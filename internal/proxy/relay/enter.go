@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -45,7 +46,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if s.hasOverlongName(stmts, bind) {
-		s.refuse(errLimit("the length of a setting's name in bytes", longestSettingName))
+		s.refuse(failure.Limit("the length of a setting's name in bytes", longestSettingName))
 		return false
 	}
 	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
@@ -73,7 +74,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			return false
 		}
 		if w.ran && w.snapshot && !w.onlyReads {
-			s.fail(errNotReplayed(replay.SnapshotIsolation)) // the server's default has changed
+			s.fail(failure.NotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
 	} else if s.backend.plans.admit(s, stmts, bind) {
@@ -134,7 +135,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
-			return giveUpWith(errEffectUnknown) // the live catalog shows that the first run was no mere read
+			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read
 		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
 			return waitUntil(forPin)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 )
 
 // carryLimit is how long a backend is kept for a standby that the new primary
@@ -68,7 +69,7 @@ func (b *Backend) carry() bool {
 // Most are only waiting for the old primary's word. What it still says to them is dropped.
 func (b *Backend) vacate() bool {
 	users := snapshot(b.users)
-	if b.queue.len() > 0 && b.id.Node != b.r.view.Primary {
+	if b.queue.Len() > 0 && b.id.Node != b.r.view.Primary {
 		return false // its node may be ahead of the fork
 	}
 	if b.tainted || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
@@ -92,7 +93,7 @@ func (r *Relay) claimCarried() {
 	for _, b := range r.backendsIn(pool.Carried) {
 		if _, listed := r.frontier.Replayed(b.id.Node); listed || !b.replica {
 			b.enter(pool.Busy)
-			b.sendAlone(syncMessage, expect{role: support})
+			b.sendAlone(syncMessage, expect{role: exchange.Support})
 		}
 	}
 }

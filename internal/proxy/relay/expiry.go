@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -15,9 +16,9 @@ import (
 const doomDelay = 250 * time.Millisecond
 
 var (
-	errIdleTimeout  = newError("57P05", "terminating connection due to idle-session timeout")
-	errIdleInBlock  = newError(codeIdleInBlock, "terminating connection due to idle-in-transaction timeout")
-	errBlockTimeout = newError(codeBlockTimeout, "terminating connection due to transaction timeout")
+	errIdleTimeout  = failure.New("57P05", "terminating connection due to idle-session timeout")
+	errIdleInBlock  = failure.New(failure.CodeIdleInBlock, "terminating connection due to idle-in-transaction timeout")
+	errBlockTimeout = failure.New(failure.CodeBlockTimeout, "terminating connection due to transaction timeout")
 )
 
 // expiry is the end of a session, unless it has work before then.
@@ -39,7 +40,7 @@ func (s *Session) becameIdle() {
 	switch {
 	case s.midRequest || s.hub != nil:
 	case s.drained():
-		s.end(errShutdown)
+		s.end(failure.Shutdown)
 	case s.doom != nil:
 		s.expireIn(doomDelay, s.doom)
 	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -159,7 +160,7 @@ func (s *Session) expose(kind control.Exposure) *exposure {
 	return e
 }
 
-var errNoTurn = explained(newError(codeNoPrimary, "the cluster could not be made ready for the statement in time"),
+var errNoTurn = failure.Explained(failure.New(failure.CodeNoPrimary, "the cluster could not be made ready for the statement in time"),
 	"Nothing of the transaction took effect. One that sends rows elsewhere and one that may turn synchronous_commit off wait for each other, and for every proxy.",
 	"Try again. The connection is still usable.")
 
@@ -186,7 +187,7 @@ func (r *Relay) endExposures() {
 		switch {
 		case b.State >= pool.Closing:
 			e.end(!e.used) // its statement may run on, and only the agent can see it end
-		case s.backend == b && slot != nil, e.used && (b.queue.len() > 0 || b.status != wire.Idle):
+		case s.backend == b && slot != nil, e.used && (b.queue.Len() > 0 || b.status != wire.Idle):
 			return false
 		default:
 			e.end(true)

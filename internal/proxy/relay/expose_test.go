@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -49,8 +50,8 @@ func TestAStatementThatCommitsItselfWaitsForTheFleet(t *testing.T) {
 		open      int // exposures that are left to the agent
 	}{
 		"until all hold":   {func(w *simulation, _ *Session) { w.slowToHold = false }, "", 1, 0},
-		"for at most 10 s": {func(*simulation, *Session) {}, codeNoPrimary, 0, 0},
-		"until a cancel":   {func(w *simulation, s *Session) { w.relay.Cancel(s.key) }, codeCanceled, 0, 0},
+		"for at most 10 s": {func(*simulation, *Session) {}, failure.CodeNoPrimary, 0, 0},
+		"until a cancel":   {func(w *simulation, s *Session) { w.relay.Cancel(s.key) }, failure.CodeCanceled, 0, 0},
 		"again on another backend": {func(w *simulation, _ *Session) {
 			w.cut(w.servers[len(w.servers)-1])
 			w.slowToHold = false
@@ -60,7 +61,7 @@ func TestAStatementThatCommitsItselfWaitsForTheFleet(t *testing.T) {
 				w.turn(1)
 			}
 			w.cut(w.servers[len(w.servers)-1])
-		}, codeOutcomeUnknown, 1, 1},
+		}, failure.CodeOutcomeUnknown, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newSimulation(t, 1, 4)

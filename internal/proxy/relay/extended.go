@@ -3,6 +3,8 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -41,9 +43,9 @@ func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.Re
 func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
 	switch {
 	case body.Short:
-		s.refuse(errMalformed(body))
+		s.refuse(failure.Malformed(body))
 	case reserved(name):
-		s.refuse(errReserved(string(name)))
+		s.refuse(failure.Reserved(string(name)))
 	default:
 		return true
 	}
@@ -96,11 +98,11 @@ func (s *Session) parse(msg []byte) {
 	if len(name) == 0 {
 		s.statements.Put("", nil) // a Parse that fails drops the old one too
 	}
-	s.prepare(st, client)
+	s.prepare(st, exchange.Client)
 	s.noteColumns(st)
 	s.statements.Put(string(name), st)
-	for queue, i := &s.backend.queue, s.backend.queue.len()-1; queue.at(i).role != client; i-- {
-		queue.at(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
+	for queue, i := &s.backend.queue, s.backend.queue.Len()-1; queue.At(i).role != exchange.Client; i-- {
+		queue.At(i).undo = int32(s.statements.Mark()) // what fails after its ParseComplete does not take it back
 	}
 	s.askLoadTime(name, st, w.unread())
 	s.noteParsing(st)
@@ -111,13 +113,13 @@ func (s *Session) parse(msg []byte) {
 
 // refuseDuplicate fails a Parse whose name is taken. The server looks at the text first.
 func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local bool) {
-	e := errDuplicateStatement(string(name))
+	e := failure.DuplicateStatement(string(name))
 	if local {
 		s.refuse(e)
 		return
 	}
 	s.backend.unnamed = nil
-	s.send(draft.AppendParse(nil, ""), support)
+	s.send(draft.AppendParse(nil, ""), exchange.Support)
 	s.sendRefusal(e)
 }
 
@@ -125,7 +127,7 @@ func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local b
 func (s *Session) mayDefine() bool {
 	full := s.statements.Len() >= s.r.cfg.MaxStatements
 	if full {
-		s.refuse(errLimit("the number of prepared statements", s.r.cfg.MaxStatements))
+		s.refuse(failure.Limit("the number of prepared statements", s.r.cfg.MaxStatements))
 	}
 	return !full
 }
@@ -135,7 +137,7 @@ func (s *Session) mayDefine() bool {
 func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
 	st := s.statements.Get(name)
 	if st == nil {
-		s.refuse(errNoStatement(string(name)))
+		s.refuse(failure.NoStatement(string(name)))
 		return nil, nil
 	}
 	q := s.effectsOf(st)
@@ -168,7 +170,7 @@ func (s *Session) bind(msg []byte) {
 	values := parameters(msg)
 	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
 	if local && len(q.Statements) == 0 && w.failedOnServer() {
-		s.refuse(errFailedBlock)
+		s.refuse(failure.FailedBlock)
 		return
 	}
 	bound := portal{st: st, query: q, local: local}
@@ -201,7 +203,7 @@ func (s *Session) bind(msg []byte) {
 		} else {
 			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
 			s.r.scratch = wire.EndBefore(m, len(body.Rest))
-			if e := s.sendAround(s.r.scratch, body.Rest, nil, client); alias == "" {
+			if e := s.sendAround(s.r.scratch, body.Rest, nil, exchange.Client); alias == "" {
 				e.name = string(name)
 			}
 		}
@@ -238,7 +240,7 @@ func (s *Session) describe(msg []byte) {
 		}
 	} else if (p == nil || p.delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
 		w.pos += len(msg)
-		s.send(msg, client)
+		s.send(msg, exchange.Client)
 	}
 }
 
@@ -260,12 +262,12 @@ func (s *Session) describeStatement(msg, name []byte) {
 		}
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.pos += len(msg)
-		if e := s.send(s.r.named(wire.Describe, 'S', alias), client); st.Columns != nil {
-			e.reads, e.st, e.name = firstColumns, st, alias
+		if e := s.send(s.r.named(wire.Describe, 'S', alias), exchange.Client); st.Columns != nil {
+			e.reads, e.st, e.name = exchange.FirstColumns, st, alias
 		}
 		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
-			e := s.send(s.r.named(wire.Describe, 'S', ""), support)
-			e.reads, e.st = statementShape, st
+			e := s.send(s.r.named(wire.Describe, 'S', ""), exchange.Support)
+			e.reads, e.st = exchange.StatementShape, st
 		}
 	}
 }
@@ -293,7 +295,7 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 		if p.done {
-			s.refuse(errPortalDone(name))
+			s.refuse(failure.PortalDone(name))
 			return
 		}
 		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
@@ -326,7 +328,7 @@ func (s *Session) execute(msg []byte) {
 	w.pos += len(msg)
 	s.putBackBefore(stmts, false)
 	s.noteRun(stmts, bound.bind)
-	e := s.send(msg, client)
+	e := s.send(msg, exchange.Client)
 	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
@@ -355,7 +357,7 @@ func (s *Session) closeObject(msg []byte) {
 		return
 	}
 	if kind != 'S' && kind != 'P' {
-		s.refuse(newError(codeProtocol, "invalid CLOSE message subtype %d", kind))
+		s.refuse(failure.New(failure.CodeProtocol, "invalid CLOSE message subtype %d", kind))
 		return
 	}
 	if _, kept := s.cursors.all().Get(string(name)); kept && !s.caughtUp() { // an error would skip this
@@ -369,9 +371,9 @@ func (s *Session) closeObject(msg []byte) {
 	w.pos += len(msg)
 	switch {
 	case remote && kind == 'P':
-		s.send(msg, client)
+		s.send(msg, exchange.Client)
 	case remote:
-		s.sendClose('S', noStatement, client)
+		s.sendClose('S', noStatement, exchange.Client)
 	}
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)

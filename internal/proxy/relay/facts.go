@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -17,7 +18,7 @@ import (
 var sqlFacts = func() (all [probe.AllFacts + 1]*session.Statement) {
 	for i := range all {
 		if f := probe.Facts(i); f&probe.LastValue != 0 {
-			all[i] = session.Own(f.Query(), oidOID)
+			all[i] = session.Own(f.Query(), exchange.OIDOID)
 		} else {
 			all[i] = session.Own(f.Query())
 		}
@@ -47,15 +48,15 @@ func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	case f == 0:
 		return
 	case f == probe.Isolation:
-		e = s.run(sqlIsolation, support)
+		e = s.run(sqlIsolation, exchange.Support)
 	case f&probe.LastValue != 0:
-		e = s.run(sqlFacts[f], support, binary.BigEndian.AppendUint32(nil, sequence))
+		e = s.run(sqlFacts[f], exchange.Support, binary.BigEndian.AppendUint32(nil, sequence))
 	default:
-		e = s.run(sqlFacts[f], support)
+		e = s.run(sqlFacts[f], exchange.Support)
 	}
-	if e.reads, e.facts, e.oid = transactionFacts, f, sequence; f&probe.Invalidated != 0 {
+	if e.reads, e.facts, e.oid = exchange.TransactionFacts, f, sequence; f&probe.Invalidated != 0 {
 		s.backend.checks.Send(false)
-		e.reads = schemaChecked
+		e.reads = exchange.SchemaChecked
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"testing"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -14,7 +15,7 @@ func TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain(t *testing.T) {
 		c.query("begin")
 		c.query(insertRow)
 		c.s.cancel()
-		w.want("the statement in the queue", c.answer(), codeCanceled)
+		w.want("the statement in the queue", c.answer(), failure.CodeCanceled)
 		w.crash()
 		w.play(w.relay.cfg.Hold / 10)
 		sent := w.now

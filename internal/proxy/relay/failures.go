@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
@@ -13,37 +14,24 @@ type Failure struct {
 	Cause replay.Cause
 }
 
-// because gives a new error its cause.
-func because(cause replay.Cause, e *wire.Error) *wire.Error {
-	e.Cause = string(cause)
-	return e
-}
-
-// repeated returns the form of an error that the later statements of its block are given.
-func repeated(e *wire.Error) *wire.Error {
-	again := *e
-	again.Repeated = true
-	return &again
-}
-
 // codeCauses are for the errors whose SQLSTATE says it all, some of which come from a server.
 var codeCauses = map[string]replay.Cause{
-	codeAdminShutdown: replay.Terminated,
-	codeProtocol:      replay.ProtocolViolation,
-	codeIdleInBlock:   replay.Timeout,
-	codeBlockTimeout:  replay.Timeout,
-	"57P05":           replay.Timeout,
-	codeLimit:         replay.OverLimit,
-	codeTooMany:       replay.OverLimit,
-	"53200":           replay.NoMemory,
-	"3D000":           replay.LoginRevoked,
+	failure.CodeAdminShutdown: replay.Terminated,
+	failure.CodeProtocol:      replay.ProtocolViolation,
+	failure.CodeIdleInBlock:   replay.Timeout,
+	failure.CodeBlockTimeout:  replay.Timeout,
+	"57P05":                   replay.Timeout,
+	failure.CodeLimit:         replay.OverLimit,
+	failure.CodeTooMany:       replay.OverLimit,
+	"53200":                   replay.NoMemory,
+	"3D000":                   replay.LoginRevoked,
 }
 
 // report counts and logs an error of the proxy's that the client is being sent, and returns it.
 func (s *Session) report(e *wire.Error) *wire.Error {
 	switch ends := e.Severity == wire.SeverityFatal; {
 	case s.hub != nil, s.serves != nil, s.retakes != nil, e.Repeated:
-	case s.told == nil, !ends && e.Code != codeSerialization && e.Code != codeOutcomeUnknown:
+	case s.told == nil, !ends && e.Code != failure.CodeSerialization && e.Code != failure.CodeOutcomeUnknown:
 		increment(&s.r.counters.Errors, e.Code)
 	default:
 		application, _ := s.settings.Get("application_name")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 )
 
@@ -38,9 +39,9 @@ func TestALostBlockIsReportedOnce(t *testing.T) {
 	w.crash()
 	w.promote()
 	for _, text := range []string{insertRow, insertRow, "commit"} {
-		w.want(text, c.query(text), codeSerialization)
+		w.want(text, c.query(text), failure.CodeSerialization)
 	}
-	wantOneFailure(t, w, log, Failure{codeSerialization, replay.SnapshotIsolation})
+	wantOneFailure(t, w, log, Failure{failure.CodeSerialization, replay.SnapshotIsolation})
 }
 
 func TestALostSessionIsReportedOnce(t *testing.T) {
@@ -51,7 +52,7 @@ func TestALostSessionIsReportedOnce(t *testing.T) {
 	w.crash()
 	w.promote()
 	c.answer()
-	wantOneFailure(t, w, log, Failure{codeSessionLost, replay.Listener})
+	wantOneFailure(t, w, log, Failure{failure.CodeSessionLost, replay.Listener})
 }
 
 func TestPreparingAReadIsNoRead(t *testing.T) {

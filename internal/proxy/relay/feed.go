@@ -96,7 +96,7 @@ func (r *Relay) askFrontier() time.Duration {
 	readers := len(r.stale) + len(r.unsafe) + len(r.visibility.waiters)
 	r.frontier.ReadersWait(readers, len(r.stale) > 0 || r.frontier.Moving() && r.awaitsSafe() || r.awaitsVisible())
 	polling := r.sched.Count(pool.Unconfirmed) > 0
-	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.len() > 0 // for a standby to be listed again
+	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.Len() > 0 // for a standby to be listed again
 	polling = polling || r.replaying && (r.yielding || len(r.replays) > 0) || r.seals.awaited > r.seals.sealed
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0, r.unsafeFrom.open || r.writesAwait != 0)
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {

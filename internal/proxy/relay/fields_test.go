@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -92,7 +93,7 @@ func TestKeptFieldsSurvive(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.newClient().keep()
 	w.want("the scene", c.query("set app.tenant = '1'")+c.query("begin"), "")
-	old, e := c.s, &wire.Error{Code: codeSerialization, Cause: string(replay.WorkerDied)}
+	old, e := c.s, &wire.Error{Code: failure.CodeSerialization, Cause: string(replay.WorkerDied)}
 	old.startup.Set("app.tenant", "2")
 	old.address, old.unknown, old.doom, old.unheard = "somewhere", []string{"app.tenant"}, e, &Unheard{Shape: "s", Start: []byte("s"), Loss: e}
 	old.midRequest, old.partlyDone = true, true

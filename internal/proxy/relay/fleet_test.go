@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/budget"
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -57,18 +58,18 @@ type fleetProxy struct {
 }
 
 // line delivers messages in order, each no sooner than it is due.
-type line[T any] struct{ ring[inFlight[T]] }
+type line[T any] struct{ ring.Queue[inFlight[T]] }
 
 type inFlight[T any] struct {
 	due     time.Duration
 	message T
 }
 
-func (l *line[T]) send(due time.Duration, message T) { *l.push() = inFlight[T]{due, message} }
+func (l *line[T]) send(due time.Duration, message T) { *l.Push() = inFlight[T]{due, message} }
 
 func (l *line[T]) deliver(now time.Duration, to func(T)) {
-	for l.len() > 0 && l.front().due <= now {
-		to(l.pop().message)
+	for l.Len() > 0 && l.Front().due <= now {
+		to(l.Pop().message)
 	}
 }
 
@@ -268,7 +269,7 @@ func (p *fleetProxy) carry(r *remote) bool {
 		}
 	}
 	r.down.deliver(f.now, s.backend.Receive)
-	ended := r.near.aborted || s.dead && r.down.len() == 0
+	ended := r.near.aborted || s.dead && r.down.Len() == 0
 	if ended {
 		s.backend.Closed()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -47,8 +48,8 @@ func (b *Backend) mayBeFollowed() bool {
 	if s.w == nil || s.w.asked > 0 || !b.needsNothingMore(s, 0) || mayTimeOut(s) {
 		return false
 	}
-	for i := range b.queue.len() {
-		if e := b.queue.at(i); e.role != closing && e.role != optional {
+	for i := range b.queue.Len() {
+		if e := b.queue.At(i); e.role != exchange.Closing && e.role != exchange.Optional {
 			return false
 		}
 	}
@@ -68,12 +69,12 @@ func mayTimeOut(s *Session) bool {
 func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	w := s.w
 	if b.cancels > 0 || b.paused || b.tainted || b.private ||
-		w.commit.Token == 0 || w.pending == 0 || from+w.pending != b.queue.len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
+		w.commit.Token == 0 || w.pending == 0 || from+w.pending != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
 		return false
 	}
-	for i := from; i < b.queue.len(); i++ {
+	for i := from; i < b.queue.Len(); i++ {
 		// The follower would count on a statement whose Parse may yet be skipped.
-		if e := b.queue.at(i); e.st != nil && e.name != "" {
+		if e := b.queue.At(i); e.st != nil && e.name != "" {
 			return false
 		}
 	}
@@ -94,5 +95,5 @@ func (s *Session) lead() {
 // that others have been sent behind.
 func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
-	return w.seat.followed() && (len(b.users) > 1 || b.queue.len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != 0)
+	return w.seat.followed() && (len(b.users) > 1 || b.queue.Len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != 0)
 }

@@ -41,7 +41,7 @@ func TestAFatalGoesToTheSessionBehindAFinishedCommit(t *testing.T) {
 	w.playUntil(func() bool { return !w.relay.serving() })
 	server.paused = false
 	w.turn(1)
-	w.want("both are there, and owed nothing", len(b.users) == 2 && b.queue.len() == 0, true)
+	w.want("both are there, and owed nothing", len(b.users) == 2 && b.queue.Len() == 0, true)
 	server.terminate()
 	w.turn(1)
 	w.down = false

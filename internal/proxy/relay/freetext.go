@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -33,7 +35,7 @@ type freeText struct {
 // sendAhead readies the backend to show what unseen code does there. lasting is as for textWatch.
 func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
 	if s.listening != nil {
-		s.runAheadOf(stmts, func(role role) { t.mirror.sendAhead(s, role) })
+		s.runAheadOf(stmts, func(role exchange.Role) { t.mirror.sendAhead(s, role) })
 	}
 	t.watch.sendAhead(s, stmts, lasting)
 }
@@ -97,7 +99,7 @@ func (s *Session) mirrorNamedIn(texts [][]byte) {
 func (s *Session) watchStatements(stmts ...effects.Statement) {
 	s.w.holdings.text.sendAhead(s, stmts, false)
 	if s.w.exposed == nil { // or an earlier DEALLOCATE ALL would be covered up
-		s.ensure(sqlSentinel, support)
+		s.ensure(sqlSentinel, exchange.Support)
 	}
 	s.w.exposed = s.namedStatements()
 }
@@ -105,15 +107,15 @@ func (s *Session) watchStatements(stmts ...effects.Statement) {
 func (s *Session) askWhatTextHolds() {
 	t := &s.w.holdings.text
 	if t.unasked && s.class.db.analyzer.ListsLocks() {
-		s.run(sqlHoldingsSoFar, support).reads = holdingsOfText
+		s.run(sqlHoldingsSoFar, exchange.Support).reads = exchange.HoldingsOfText
 	}
 	t.unasked = false
 }
 
 // gotWhatTextHolds takes either answer. The proxy cannot move a channel on which the backend itself listens.
-func (s *Session) gotWhatTextHolds(role role, row *wire.Reader) {
+func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	w, b := s.w, s.backend
-	if role == epilogue {
+	if role == exchange.Epilogue {
 		b.temp.got(*row)
 	}
 	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
@@ -124,7 +126,7 @@ func (s *Session) gotWhatTextHolds(role role, row *wire.Reader) {
 	if listens || len(prepared) > 0 {
 		found = session.Unnamed
 	}
-	if w.holdings.text.found = found; role == epilogue {
+	if w.holdings.text.found = found; role == exchange.Epilogue {
 		w.holdings.read, w.holdings.found = true, found
 	}
 }
@@ -144,9 +146,9 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 	case w.holdings.text.mirror.unread() && mayHaveCommitted:
 		return errHoldingLost(session.Channels)
 	case w.doubts.unsettled != "" && mayHaveCommitted:
-		return errStateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
+		return failure.StateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
 	case w.doubts.late && mayHaveCommitted && !w.holdings.read:
-		return errStateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
+		return failure.StateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
 	}
 	return nil
 }

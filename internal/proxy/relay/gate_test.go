@@ -3,8 +3,9 @@ package relay
 import (
 	"cmp"
 	"encoding/binary"
-	"holdfast/internal/shared/control"
 	"time"
+
+	"holdfast/internal/shared/control"
 )
 
 // replayGate models the agent's side of letting replays go first, and checks its purpose.

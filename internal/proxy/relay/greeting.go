@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -123,6 +124,6 @@ func (s *Session) isAnyones(name string) bool {
 }
 
 func (s *Session) checkStartup() {
-	s.send(syncMessage, prelude)
+	s.send(syncMessage, exchange.Prelude)
 	s.w.drain = true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -15,7 +16,7 @@ import (
 // settings would each need a backend of their own. In the client's text the call is rewritten instead, and is lent
 // the names to give NULL for. With none it does what it did.
 
-var sqlHide = session.Own(probe.Hide, oidText)
+var sqlHide = session.Own(probe.Hide, exchange.OIDText)
 
 // hides reports whether statements get NULL from their Hideable reads for a name that the session lacks.
 // The list is made beforehand, so nothing may make a setting until they have run to their end.
@@ -79,6 +80,6 @@ func (s *Session) lendHidden(stmts []effects.Statement, bind []byte) {
 		slices.Sort(names) // so that a run can be repeated
 	}
 	if s.w.hiding = s.w.hiding || names != nil; s.w.hiding { // a list lasts as long as the transaction
-		s.run(sqlHide, support, append([]byte{}, strings.Join(names, ",")...))
+		s.run(sqlHide, exchange.Support, append([]byte{}, strings.Join(names, ",")...))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -50,8 +51,8 @@ func TestHeldCommitsShareABackendAndCountAsBusy(t *testing.T) {
 
 func TestHeldRepliesAreRefusedInTimeAndTruthfully(t *testing.T) {
 	for text, code := range map[string]string{
-		"insert into t values (1)": codeOutcomeUnknown, tellByRow: codeNoPrimary, tellByError: codeNoPrimary,
-		"begin; insert into t values (1)": codeNoPrimary, "begin; " + tellByNotice: codeNoPrimary,
+		"insert into t values (1)": failure.CodeOutcomeUnknown, tellByRow: failure.CodeNoPrimary, tellByError: failure.CodeNoPrimary,
+		"begin; insert into t values (1)": failure.CodeNoPrimary, "begin; " + tellByNotice: failure.CodeNoPrimary,
 	} {
 		for _, dies := range []bool{false, true} {
 			w := newAsyncSimulation(t)
@@ -151,7 +152,7 @@ func TestAReplyThatOutlivesItsLeaseIsHeld(t *testing.T) {
 	w.wait(time.Second)
 	s.out = request
 	w.want("the answer without a lease", c.answer(), noAnswer)
-	w.want("the backend has answered", b.queue.len(), 0)
+	w.want("the backend has answered", b.queue.Len(), 0)
 	w.quorumDelay = 1
 	w.wait(1200 * time.Millisecond)
 	w.want("the answer with one", c.answer(), "")
@@ -307,7 +308,7 @@ func TestHoldsThatHaveEndedDoNotCountAgainstTheNext(t *testing.T) {
 }
 
 func TestLosingItsBackendGivesAHeldReplyNoMoreTime(t *testing.T) {
-	for text, code := range map[string]string{"insert into t values (2)": codeOutcomeUnknown, "begin; " + tellByRow: codeNoPrimary} {
+	for text, code := range map[string]string{"insert into t values (2)": failure.CodeOutcomeUnknown, "begin; " + tellByRow: failure.CodeNoPrimary} {
 		w := newAsyncSimulation(t)
 		hog, c := w.newClient(), w.newClient()
 		hog.query("begin; insert into t values (1)")
@@ -333,10 +334,10 @@ func TestAHeldReplyIsNotTakenForAnIdleClient(t *testing.T) {
 	w.wait(20 * time.Millisecond)
 	w.want("the answer", c.query("insert into t values (2)"), noAnswer)
 	s := w.servers[0]
-	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
+	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: failure.CodeIdleInBlock})
 	s.flush()
 	s.dead, w.quorumDelay = true, 1
-	w.want("the answer after the server's timeout", c.answer()+c.query("commit"), codeSerialization+codeSerialization)
+	w.want("the answer after the server's timeout", c.answer()+c.query("commit"), failure.CodeSerialization+failure.CodeSerialization)
 	w.want("the next answer", c.query("insert into t values (3)"), "")
 	w.want("rows", len(w.rows), 1)
 }
@@ -356,7 +357,7 @@ func TestACommitBehindAHeldNoticeIsNeverCalledUndone(t *testing.T) {
 	s.runUntil(func() bool { return len(w.rows) > 0 && s.out[0] != wire.Close && s.out[0] != wire.Sync })
 	s.out, w.safe = nil, safe
 	w.wait(9900 * time.Millisecond)
-	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 }
 
 // serverOf returns the model of the client's backend, once that has run all that it was sent.

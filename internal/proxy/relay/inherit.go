@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -80,11 +81,11 @@ var resetIdleTimeout = wire.AppendText(nil, wire.Query, "RESET "+control.IdleSes
 func (r *Relay) liftIdleTimeouts() {
 	for _, b := range r.backends {
 		pinned := b.State == pool.Busy && len(b.users) == 1 && (b.users[0].w == nil || !b.users[0].w.started)
-		if value, _ := b.settings.Get(control.IdleSessionTimeout); parseTimeout(value) > 0 && (b.State == pool.Idle || pinned) && b.queue.len() == 0 && b.cancels == 0 {
+		if value, _ := b.settings.Get(control.IdleSessionTimeout); parseTimeout(value) > 0 && (b.State == pool.Idle || pinned) && b.queue.Len() == 0 && b.cancels == 0 {
 			if b.settings.Delete(control.IdleSessionTimeout); !pinned {
 				b.enter(pool.Busy)
 			}
-			b.sendAlone(resetIdleTimeout, expect{role: support})
+			b.sendAlone(resetIdleTimeout, expect{role: exchange.Support})
 		}
 	}
 }

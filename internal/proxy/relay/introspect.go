@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -57,11 +59,11 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	return (needs|hidden)&counters == 0 || s.gatherCounters(needs, hidden)
 }
 
-var errHiddenChannels = explained(newError(codeUnsupported, "a view or function cannot list or leave the session's channels"),
+var errHiddenChannels = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot list or leave the session's channels"),
 	"The statement did not run. The proxy listens for the session, on another server connection.",
 	"Send UNLISTEN, or call pg_listening_channels(), in the statement itself.")
 
-var errHiddenSources = explained(newError(codeUnsupported, "a view or function cannot read where the session's settings are from"),
+var errHiddenSources = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot read where the session's settings are from"),
 	"The statement did not run. There, source and reset_val in pg_settings are those of a server connection that sessions share.",
 	"Read those columns in the statement itself, or accept that connection's with the setting "+probe.StatisticsSetting+" = primary.")
 
@@ -70,7 +72,7 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 	if needs|hidden == 0 && flags&effects.Opaque == 0 || s.class.db.analyzer.Builtin() {
 		return
 	}
-	lend := func(setting string, value any) { s.set(setting, new(string(asJSON(value))), true, support) }
+	lend := func(setting string, value any) { s.set(setting, new(string(asJSON(value))), true, exchange.Support) }
 	s.lendTally(needs, hidden)
 	if flags&effects.Opaque != 0 || hidden&effects.Statements != 0 {
 		s.exposeStatements(hidden&effects.Statements != 0, flags&effects.Opaque != 0)
@@ -99,7 +101,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if !w.inBlock() && w.script.active {
 		return // the epilogue is next
 	}
-	if s.relistStatements(support); w.holdings.text.watch.ask(s, support, false) || w.exposed != nil {
+	if s.relistStatements(exchange.Support); w.holdings.text.watch.ask(s, exchange.Support, false) || w.exposed != nil {
 		s.caughtUp()
 	}
 }

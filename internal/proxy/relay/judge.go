@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -168,7 +170,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
 	case w.attempts > 0 && w.pos <= w.live.pos && anyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
-		s.fail(errEffectUnknown) // its first run may have done what a replay must not, or cannot
+		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
 	return s.mayChangeSchema(stmts)
@@ -377,11 +379,11 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	return false
 }
 
-var errSchemaChanged = explained(because(replay.SchemaChanged, newError(codeSerialization, "could not serialize access due to a concurrent change of the schema")),
+var errSchemaChanged = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeSerialization, "could not serialize access due to a concurrent change of the schema")),
 	"A statement may have run a new definition without a custom setting that it reads. The transaction did not commit.", "Run the transaction again.")
 
-var errCommittedWithout = explained(because(replay.SchemaChanged, newError(codeOutcomeUnknown, "the statement met a concurrent change of the schema")),
-	"It may have run a new definition without a custom setting that it reads, and may have committed what that wrote.", checkBeforeRetry)
+var errCommittedWithout = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeOutcomeUnknown, "the statement met a concurrent change of the schema")),
+	"It may have run a new definition without a custom setting that it reads, and may have committed what that wrote.", failure.CheckBeforeRetry)
 
 // lacksSettings reports whether statements read a setting that the backend does not have as the session does.
 func (s *Session) lacksSettings(stmts []effects.Statement) (lacks bool) {
@@ -443,7 +445,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 			s.sequences.Set(oid, session.Lost)
 		}
 	} else {
-		s.claimSequences(stmts, support)
+		s.claimSequences(stmts, exchange.Support)
 	}
 	if w.epilogue == sent {
 		w.epilogue = notSent

@@ -1,6 +1,9 @@
 package relay
 
-import "holdfast/internal/shared/wire"
+import (
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/shared/wire"
+)
 
 // A backend that is terminated while it is idle may be handed out before its FATAL has arrived. That FATAL
 // looks like one for a statement that waits for a lock, and has sent nothing yet. So a message that cannot
@@ -10,14 +13,14 @@ var closeNothing = wire.AppendText(nil, wire.Close, "S"+noStatement)
 
 // knock starts an attempt on a backend that was idle. A standby's FATAL ends no session, and a pinned backend's is always its session's.
 func (s *Session) knock() {
-	if b := s.backend; !b.replica && s.pin == 0 && b.queue.len() == 0 {
-		s.send(closeNothing, prelude).reads = knocked
+	if b := s.backend; !b.replica && s.pin == 0 && b.queue.Len() == 0 {
+		s.send(closeNothing, exchange.Prelude).reads = exchange.Knocked
 	}
 }
 
 // endedWith takes the server's FATAL. One that comes in answer to a knock was meant for nobody, and nothing has run.
 func (b *Backend) endedWith(cause *wire.Error) {
-	if b.queue.len() == 0 || b.queue.front().reads != knocked {
+	if b.queue.Len() == 0 || b.queue.Front().reads != exchange.Knocked {
 		b.lose(cause)
 		return
 	}

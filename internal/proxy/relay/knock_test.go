@@ -3,6 +3,8 @@ package relay
 import (
 	"strings"
 	"testing"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 func TestABackendThatWasTerminatedWhileIdleEndsNoSession(t *testing.T) {
@@ -17,7 +19,7 @@ func TestABackendThatWasTerminatedWhileIdleEndsNoSession(t *testing.T) {
 			w.turn(1)
 		}
 		w.want(request+" has been sent there", len(s.backend.users), 1)
-		s.backend.Receive(errShutdown.Append(nil))
+		s.backend.Receive(failure.Shutdown.Append(nil))
 		s.backend.Closed()
 		w.want("the answer to "+request, c.answer(), "")
 		w.want("its commit", c.query("commit"), "")

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -53,7 +54,7 @@ func (s *Session) lendBeneath(stmts []effects.Statement, bind []byte) {
 				continue
 			}
 			s.copySetting(keptPrefix+name, name)
-			s.set(name, &value, false, support)
+			s.set(name, &value, false, exchange.Support)
 			s.copySetting(name, keptPrefix+name)
 			w.delta.Append(session.Lent, name)
 		}

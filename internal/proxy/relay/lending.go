@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -19,8 +21,8 @@ import (
 
 var (
 	sqlForgetActivity = session.Own(probe.ForgetActivity)
-	sqlOwners         = session.Own(probe.Owners, oidText, oidText)
-	sqlActivity       = session.Own(probe.Activity, oidBytea)
+	sqlOwners         = session.Own(probe.Owners, exchange.OIDText, exchange.OIDText)
+	sqlActivity       = session.Own(probe.Activity, exchange.OIDBytea)
 )
 
 const (
@@ -94,7 +96,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		s.exposeStatements(false, false) // it may name one of another session's
 	}
 	if (bind == nil || len(bind) > 0) && s.owesProof(stmts) && !s.provesAhead(stmts) {
-		s.proveProxy(support)
+		s.proveProxy(exchange.Support)
 	}
 	if needs&effects.ComputedNames != 0 && (bind == nil || len(bind) > 0) {
 		s.lendHidden(stmts, bind)
@@ -129,7 +131,7 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 		return false
 	}
 	if needs&effects.PIDSetting != 0 {
-		s.set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, support)
+		s.set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, exchange.Support)
 	}
 	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening != nil {
 		s.signNotifications(stmts)
@@ -140,12 +142,12 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 const useBackendPIDs = `With the setting ` + probe.PIDsSetting + ` = backend, a session gets the server's own PIDs.`
 
 var (
-	errStoredPID = explained(newError(codeUnsupported, "pg_backend_pid() cannot give the session's PID within a function, view, default or trigger, or beside one that lists processes"),
+	errStoredPID = failure.Explained(failure.New(failure.CodeUnsupported, "pg_backend_pid() cannot give the session's PID within a function, view, default or trigger, or beside one that lists processes"),
 		"The statement did not run. It would get the PID of a server process that sessions share.",
 		`Pass the PID as an argument, or have that code read current_setting('`+probe.PIDSetting+`'). `+useBackendPIDs)
-	errStoredSignal = explained(newError(codeUnsupported, "pg_cancel_backend and pg_terminate_backend must be called by the statement itself, with unnamed arguments"),
+	errStoredSignal = failure.Explained(failure.New(failure.CodeUnsupported, "pg_cancel_backend and pg_terminate_backend must be called by the statement itself, with unnamed arguments"),
 		"The statement did not run. From a function, view or DO block, a signal could reach another client's statement.", useBackendPIDs)
-	errStoredLookup = explained(newError(codeUnsupported, "a session's PID cannot be looked up within a function or view"),
+	errStoredLookup = failure.Explained(failure.New(failure.CodeUnsupported, "a session's PID cannot be looked up within a function or view"),
 		"The statement did not run. There, pg_stat_activity and pg_locks list the server's processes, which sessions share.",
 		"Read them in the statement itself.")
 )
@@ -165,9 +167,9 @@ func (s *Session) takeCensus(q control.Question) *control.Census {
 		switch r.now = r.world.Now(); {
 		case !waiting.valid():
 		case err != nil:
-			s.wakeToRefuse(explained(newError(codeNotRunnable, "cannot list the sessions of all proxies"), "The statement did not run: "+err.Error()+".", "Try again."))
+			s.wakeToRefuse(failure.Explained(failure.New(failure.CodeNotRunnable, "cannot list the sessions of all proxies"), "The statement did not run: "+err.Error()+".", "Try again."))
 		case q.Activity && c.Sessions > control.MaxActivity:
-			s.wakeToRefuse(explained(errLimit("the number of sessions in pg_stat_activity", control.MaxActivity), "", useBackendPIDs))
+			s.wakeToRefuse(failure.Explained(failure.Limit("the number of sessions in pg_stat_activity", control.MaxActivity), "", useBackendPIDs))
 		default:
 			w.census = c
 			s.wake()
@@ -191,12 +193,12 @@ func (s *Session) lendCensus(needs effects.Needs) bool {
 	switch {
 	case needs&effects.Owners == 0:
 	case builtin:
-		s.set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, support)
-		s.set(probe.ActivitySetting, new(string(c.Activity)), true, support)
+		s.set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, exchange.Support)
+		s.set(probe.ActivitySetting, new(string(c.Activity)), true, exchange.Support)
 	default:
-		s.run(sqlForgetActivity, support)
-		if s.run(sqlOwners, support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {
-			s.run(sqlActivity, support, c.Activity)
+		s.run(sqlForgetActivity, exchange.Support)
+		if s.run(sqlOwners, exchange.Support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {
+			s.run(sqlActivity, exchange.Support, c.Activity)
 		}
 	}
 	if c.Activity, s.r.scratch = nil, small(s.r.scratch); needs&effects.Signals != 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -142,7 +143,7 @@ func (r *Relay) pingHolders() {
 
 // ping leaves a block alone, since any message would restart its idle timeout.
 func (b *Backend) ping() {
-	if len(b.users) != 1 || b.queue.len() > 0 || b.status != wire.Idle || b.cancels > 0 {
+	if len(b.users) != 1 || b.queue.Len() > 0 || b.status != wire.Idle || b.cancels > 0 {
 		return
 	}
 	s, l := b.users[0], &b.life
@@ -159,7 +160,7 @@ func (b *Backend) ping() {
 
 func (b *Backend) sendPing(msg []byte) {
 	b.life.ping = ping{at: b.r.now, above: b.r.frontier.Latest.Safe}
-	b.sendAlone(msg, expect{role: optional, reads: signOfLife})
+	b.sendAlone(msg, expect{role: exchange.Optional, reads: exchange.SignOfLife})
 }
 
 // gotNotifying takes the row of probe.Notifying.
@@ -218,7 +219,7 @@ func (s *Session) heardFromLocks() bool {
 	case s.lacksLocks(): // its claim has a time limit
 	case b == nil, b.life.answeredAt >= s.w.began:
 		return true
-	case b.queue.len() == 0 && b.cancels == 0:
+	case b.queue.Len() == 0 && b.cancels == 0:
 		b.sendPing(syncMessage)
 	}
 	s.park(forNews)
@@ -227,7 +228,7 @@ func (s *Session) heardFromLocks() bool {
 
 // checkSignOfLife is part of the sweep, for a session that waits there.
 func (s *Session) checkSignOfLife(elapsed time.Duration) {
-	if r, b := s.r, s.backend; b != nil && b.queue.len() > 0 && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
+	if r, b := s.r, s.backend; b != nil && b.queue.Len() > 0 && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
 		b.lose(nil)
 	} else {
 		s.wake()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -40,7 +41,7 @@ func (s *Session) skipOversized(n int, why *wire.Error) []byte {
 func (s *Session) whyOversized() *wire.Error { return cmp.Or(s.w.oversized, s.r.errOversized()) }
 
 func (r *Relay) errOversized() *wire.Error {
-	return errLimit("the size of the message in bytes", r.cfg.MaxMessage)
+	return failure.Limit("the size of the message in bytes", r.cfg.MaxMessage)
 }
 
 // longestSettingName bounds what outlives a session: backends, databases and the relay remember the names that it has used.
@@ -93,7 +94,7 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	}
 	room := s.settings.Count()+len(added) <= limit
 	if !room {
-		s.refuse(errLimit("the number of settings", limit))
+		s.refuse(failure.Limit("the number of settings", limit))
 	}
 	return room
 }

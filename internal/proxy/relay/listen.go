@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -65,7 +66,7 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 		kind, tag = session.Listened, "LISTEN"
 	}
 	if st.Name == probe.SenderChannel {
-		s.refuse(errReserved(st.Name))
+		s.refuse(failure.Reserved(st.Name))
 		return false
 	}
 	if !s.usable() || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
@@ -96,7 +97,7 @@ func (s *Session) subscribe(name string) bool {
 		h.channels[name] = c
 		h.ask("LISTEN", c, c)
 	}
-	if c.failure != nil && c.failure.Code == codeNoPrimary { // the hub's time is up, but each listener has its own
+	if c.failure != nil && c.failure.Code == failure.CodeNoPrimary { // the hub's time is up, but each listener has its own
 		c.failure = nil
 		h.ask("LISTEN", c, c)
 	}
@@ -323,7 +324,7 @@ func (h *hub) read() {
 		h.output = h.output[len(msg):]
 		switch msg[0] {
 		case wire.ErrorResponse:
-			h.failure = withSeverity(wire.SeverityError, wire.ParseError(msg))
+			h.failure = failure.WithSeverity(wire.SeverityError, wire.ParseError(msg))
 			if h.gap != nil && !h.gap.reopen {
 				h.noteRefusal()
 			}
@@ -359,10 +360,10 @@ func (h *hub) fail() {
 		switch w.s.stopListening(); {
 		case w.s.doom != nil:
 			w.s.fail(w.s.doom)
-		case h.session.told != nil, w.s.class.User != h.session.class.User, h.failure != nil && h.failure.Code == codeNoPrimary && !h.r.serving():
+		case h.session.told != nil, w.s.class.User != h.session.class.User, h.failure != nil && h.failure.Code == failure.CodeNoPrimary && !h.r.serving():
 			w.wake() // it has missed nothing, and starts another hub
 		default:
-			w.s.wakeToRefuse(cmp.Or(h.failure, errNoPrimary))
+			w.s.wakeToRefuse(cmp.Or(h.failure, failure.NoPrimary))
 		}
 	}
 }

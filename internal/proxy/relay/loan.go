@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -58,9 +59,9 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 
 // borrow sets, until the end of the transaction, the needed values that the backend lacks.
 func (s *Session) borrow(needed *session.Settings) {
-	role := loan // the writes behind it are on their way to a commit, so the backend must not be given up
+	role := exchange.Loan // the writes behind it are on their way to a commit, so the backend must not be given up
 	if s.w.read {
-		role = prelude
+		role = exchange.Prelude
 	}
 	batch := s.batch(true, role)
 	for name, value := range needed.Unlike(&s.backend.settings) {
@@ -72,7 +73,7 @@ func (s *Session) borrow(needed *session.Settings) {
 // borrowRoleAgain comes ahead of what the proxy reads after the commit, which only the session's role may have the right to.
 func (s *Session) borrowRoleAgain() {
 	if role, has := s.settings.Get("role"); has && s.w.borrower != nil {
-		s.set("role", &role, true, optional)
+		s.set("role", &role, true, exchange.Optional)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -57,7 +58,7 @@ func (s *Session) gotWriteSettings(hash []byte) {
 	}
 	s.w.own |= heardSettings
 	if cause := s.w.basis.WritesUnder([8]byte(hash), s.w.changesAtWrite); cause != "" {
-		s.fail(errNotReplayed(cause))
+		s.fail(failure.NotReplayed(cause))
 	}
 }
 
@@ -215,6 +216,6 @@ func (s *Session) settleReplay() {
 		w.basis.TooLate() // it may yet turn out to have committed
 	default:
 		s.r.counters.LateReplays++
-		s.fail(errNotReplayed(replay.LocksLost))
+		s.fail(failure.NotReplayed(replay.LocksLost))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
@@ -84,11 +85,11 @@ func (r *Relay) learn(c *class, now *control.Outset) {
 	l := &c.logins
 	switch l.learntAt = r.now; {
 	case now.DatabaseOID != c.Outset.DatabaseOID:
-		gone := newError(codeAdminShutdown, `terminating connection because database "%s" has been dropped or renamed`, c.Database)
-		r.endClass(c, withSeverity(wire.SeverityFatal, gone), true)
+		gone := failure.New(failure.CodeAdminShutdown, `terminating connection because database "%s" has been dropped or renamed`, c.Database)
+		r.endClass(c, failure.WithSeverity(wire.SeverityFatal, gone), true)
 		return
 	case now.RoleOID != c.Outset.RoleOID:
-		r.endClass(c, errStateLost(replay.LoginRevoked, "its role has been dropped"), false)
+		r.endClass(c, failure.StateLost(replay.LoginRevoked, "its role has been dropped"), false)
 		return
 	}
 	was, stood := l.latest, l.latest.StoodUntil(now)
@@ -154,7 +155,7 @@ func (r *Relay) prepareLogin(c *class, node string) (login backendLogin, who Ide
 		}
 		return login, who, true
 	case r.serving() && (c.Primary.Open() == 0 || c.Primary.First() != nil && r.now-max(c.Primary.First().Place, r.servingSince) > obstaclePatience):
-		c.turnAway(func(s *Session) { s.fail(errStateLost(replay.LoginRevoked, login.obstacle)) })
+		c.turnAway(func(s *Session) { s.fail(failure.StateLost(replay.LoginRevoked, login.obstacle)) })
 	}
 	return login, who, false
 }
@@ -211,7 +212,7 @@ func (b *Backend) refused(refusal *wire.Error) {
 			if s.told == nil {
 				s.end(refusal)
 			} else {
-				s.fail(errStateLost(replay.LoginRevoked, "the server no longer admits it: "+refusal.Message))
+				s.fail(failure.StateLost(replay.LoginRevoked, "the server no longer admits it: "+refusal.Message))
 			}
 		})
 	}
@@ -219,14 +220,14 @@ func (b *Backend) refused(refusal *wire.Error) {
 	lasting := refusesLogin(refusal.Code) || b.login.packet.Len() > 0 && refusesSetting(refusal.Code)
 	switch {
 	case c.private != nil:
-		if refusal.Code != codeNoPrimary && refusal.Code != codeAdminShutdown && refusal.Code != codeCrashShutdown {
+		if refusal.Code != failure.CodeNoPrimary && refusal.Code != failure.CodeAdminShutdown && refusal.Code != failure.CodeCrashShutdown {
 			endAfterPanic() // a trigger may raise anything
 		}
 	case !c.hasOIDs():
 		if lasting && p.Open() == 0 {
 			endAfterPanic()
 		}
-	case refusal.Code != codeNoPrimary:
+	case refusal.Code != failure.CodeNoPrimary:
 		r.lookUp(c, func(after *control.Outset) {
 			if lasting && p.Open() == 0 && after != nil && after.Renamed == b.login.before.Renamed && after.Rows == b.login.before.Rows {
 				endAfterPanic()
@@ -241,5 +242,5 @@ func refusesLogin(code string) bool {
 }
 
 func refusesSetting(code string) bool {
-	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42") || code == codeUnsupported
+	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42") || code == failure.CodeUnsupported
 }

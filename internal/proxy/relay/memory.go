@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
@@ -91,7 +92,7 @@ const mostHeldWhole = 16 << 20
 // holdsWhole reports whether a row that could be passed on in parts waits for its end instead, since
 // a client that has half a row cannot be sent an error. It takes only room that is to spare.
 func (b *Backend) holdsWhole(size int) bool {
-	r, s := b.r, b.queue.front().s
+	r, s := b.r, b.queue.Front().s
 	if s == nil || s.w.replica && !s.w.journal.Told() { // its client gets nothing before the end
 		return false
 	}
@@ -119,7 +120,7 @@ func (b *Backend) holdsWhole(size int) bool {
 }
 
 func (r *Relay) errNoMemory() *wire.Error {
-	return explained(errLimit("the memory in bytes that its clients need", r.cfg.MaxMemory), "", "Raise proxy.limits.memory, or add proxies.")
+	return failure.Explained(failure.Limit("the memory in bytes that its clients need", r.cfg.MaxMemory), "", "Raise proxy.limits.memory, or add proxies.")
 }
 
 // Collected takes the size of the heap that a collection has left, and ends sessions if that is too much.
@@ -134,7 +135,7 @@ func (r *Relay) Collected(live int) {
 			if over() || tight() && h.bytes-h.large > r.cfg.MaxMemory/32 {
 				r.freed += h.bytes
 				r.log.Warn("ending a session for lack of memory", "address", h.s.address, "user", h.s.class.User, "bytes", h.bytes)
-				h.s.dismiss(withSeverity(wire.SeverityFatal, r.errNoMemory()))
+				h.s.dismiss(failure.WithSeverity(wire.SeverityFatal, r.errNoMemory()))
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 // cutInARow loses the server in the last of some large rows, and reports whether the client ever had part of one.
@@ -28,7 +30,7 @@ func TestAClientGetsAnErrorInPlaceOfHalfARow(t *testing.T) {
 		c := w.doomed()
 		c.s.w.snapshot = snapshot
 		w.want("a row was passed on in parts", cutInARow(c), false)
-		w.want("the answer", c.answer(), codeSerialization)
+		w.want("the answer", c.answer(), failure.CodeSerialization)
 	}
 }
 

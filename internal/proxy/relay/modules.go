@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -77,14 +79,14 @@ func (s *Session) checkModules(stmts []effects.Statement, bind []byte) step {
 	return step{}
 }
 
-var errModuleUnloaded = explained(because(replay.BackendUnfit, newError(codeSerialization, "the module of this setting has yet to be loaded")),
+var errModuleUnloaded = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "the module of this setting has yet to be loaded")),
 	"Loading it now would take the transaction's snapshot too early.", "Run the transaction again.")
 
 // loadModules has the backend load the libraries of these functions.
-func (s *Session) loadModules(functions []uint32, role role) {
+func (s *Session) loadModules(functions []uint32, role exchange.Role) {
 	b, db := s.backend, s.class.db
 	for _, oid := range functions {
-		s.run(s.r.control([]byte(probe.Load(oid, db.analyzer.RunsDo()))), role).reads = moduleLoaded
+		s.run(s.r.control([]byte(probe.Load(oid, db.analyzer.RunsDo()))), role).reads = exchange.ModuleLoaded
 		if b.changesSeen() >= db.changes { // or a standby may yet lack the function
 			b.modules = append(b.modules, oid)
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -18,7 +19,7 @@ import (
 // goes by those names is first given a backend that has the session's, and what it leaves is then read back.
 
 var (
-	sqlStatements = session.Own(probe.Statements, oidText)
+	sqlStatements = session.Own(probe.Statements, exchange.OIDText)
 	// sqlSentinel is never run. Only DEALLOCATE ALL makes it go.
 	sqlSentinel = session.Own("-- sentinel")
 )
@@ -82,7 +83,7 @@ func (s *Session) exposeStatements(uses, changes bool) {
 	for name, p := range b.statements {
 		if p.st != nil && p.st != s.statements.Get([]byte(name)) || uses && p.st == nil && !changes {
 			delete(b.statements, name)
-			s.sendClose('S', name, support)
+			s.sendClose('S', name, exchange.Support)
 		}
 	}
 	if !uses && s.statements.Len() == 0 {
@@ -93,15 +94,15 @@ func (s *Session) exposeStatements(uses, changes bool) {
 		s.mirror(own[i].name)
 	}
 	if changes {
-		s.ensure(sqlSentinel, support)
+		s.ensure(sqlSentinel, exchange.Support)
 		s.w.exposed = own
 	}
 }
 
 // relistStatements asks what has become of the exposed statements.
-func (s *Session) relistStatements(role role) {
+func (s *Session) relistStatements(role exchange.Role) {
 	if s.w.exposed != nil {
-		s.run(sqlStatements, role, []byte(sqlSentinel.Alias)).reads = statementList
+		s.run(sqlStatements, role, []byte(sqlSentinel.Alias)).reads = exchange.StatementList
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
@@ -14,7 +15,7 @@ import (
 // The proxy answers some requests itself, and a hub's backend is another connection. So a holder's request ends with a sign of life
 // from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
 
-var errMissedNotifications = errStateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
+var errMissedNotifications = failure.StateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
 
 // newsRounds is a hub's round trips.
 type newsRounds struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -68,10 +69,10 @@ func TestAListenersRequestWaitsForNotificationsThatAreHeld(t *testing.T) {
 	c.s.Receive(encode(&pgproto3.Query{}))
 	// Its proof comes later than that of the round trip's reply.
 	hub.backend.r.notifying = append(hub.backend.r.notifying, hub.backend)
-	*hub.backend.notifications.push() = heldNotification{ticket: w.relay.frontier.Ticket() + 1<<20, msg: encodeNotification("a")}
+	*hub.backend.notifications.Push() = heldNotification{ticket: w.relay.frontier.Ticket() + 1<<20, msg: encodeNotification("a")}
 	w.wait(time.Second)
 	w.want("before the proof", c.link.answers(), "I")
-	hub.backend.notifications.front().ticket = w.relay.frontier.Ticket()
+	hub.backend.notifications.Front().ticket = w.relay.frontier.Ticket()
 	w.wait(time.Second)
 	w.want("afterwards", c.link.answers(), "AZ")
 }
@@ -224,7 +225,7 @@ func TestAnotherDoomDoesNotHideLostNotifications(t *testing.T) {
 	hub.backend.pause()
 	early := c.repliesWithin(time.Second, "")
 	c.s.missNotifications()
-	c.s.doom = errShutdown
+	c.s.doom = failure.Shutdown
 	c.s.wake()
 	w.want("its replies", early+c.link.answers(), "IE57P01")
 }

@@ -1,6 +1,9 @@
 package relay
 
-import "holdfast/internal/proxy/route"
+import (
+	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/proxy/route"
+)
 
 // A notification tells of a commit, so it is held like a reply. It answers no request, and has a queue of its own.
 
@@ -15,7 +18,7 @@ type heldNotification struct {
 
 // notified takes a notification, and keeps it until the commit that sent it is safe.
 func (b *Backend) notified(msg []byte) {
-	r, first := b.r, b.notifications.len() == 0
+	r, first := b.r, b.notifications.Len() == 0
 	if len(b.users) != 1 {
 		return
 	}
@@ -30,8 +33,8 @@ func (b *Backend) notified(msg []byte) {
 		if first {
 			r.notifying = append(r.notifying, b)
 		}
-		*b.notifications.push() = heldNotification{ticket: r.frontier.Ticket(), msg: snapshot(msg)}
-		if b.notifications.len() >= maxHeldNotifications {
+		*b.notifications.Push() = heldNotification{ticket: r.frontier.Ticket(), msg: snapshot(msg)}
+		if b.notifications.Len() >= maxHeldNotifications {
 			b.pause()
 		}
 	}
@@ -39,10 +42,10 @@ func (b *Backend) notified(msg []byte) {
 
 // afterNotifications calls then once those that have come so far are passed on, unless the backend is lost first.
 func (b *Backend) afterNotifications(then func()) {
-	if b.notifications.len() == 0 {
+	if b.notifications.Len() == 0 {
 		then()
 	} else {
-		*b.notifications.push() = heldNotification{then: then}
+		*b.notifications.Push() = heldNotification{then: then}
 	}
 }
 
@@ -53,23 +56,23 @@ func (r *Relay) releaseNotifications() {
 	r.notifying = nil
 	for _, b := range notifying {
 		held := &b.notifications
-		full := held.len() >= maxHeldNotifications
-		for len(b.users) == 1 && held.len() > 0 && b.rest == 0 {
-			if held.front().then != nil {
-				held.pop().then()
+		full := held.Len() >= maxHeldNotifications
+		for len(b.users) == 1 && held.Len() > 0 && b.rest == 0 {
+			if held.Front().then != nil {
+				held.Pop().then()
 				continue
 			}
-			if _, proven := r.frontier.Proves(route.Claim{Ticket: held.front().ticket}); !proven {
+			if _, proven := r.frontier.Proves(route.Claim{Ticket: held.Front().ticket}); !proven {
 				break
 			}
-			b.users[0].notified(held.pop().msg)
+			b.users[0].notified(held.Pop().msg)
 		}
 		if len(b.users) != 1 {
-			*held = ring[heldNotification]{}
-		} else if full && held.len() < maxHeldNotifications {
+			*held = ring.Queue[heldNotification]{}
+		} else if full && held.Len() < maxHeldNotifications {
 			b.resume()
 		}
-		if held.len() > 0 {
+		if held.Len() > 0 {
 			r.notifying = append(r.notifying, b)
 		}
 	}

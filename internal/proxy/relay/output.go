@@ -147,8 +147,8 @@ func (s *Session) give() bool {
 // confirmedStatements returns the mark up to which the backend has agreed to
 // the changes in the session's statements.
 func (s *Session) confirmedStatements() int {
-	if b := s.backend; b != nil && s.w.pending > 0 && b.queue.front().s == s {
-		return int(b.queue.front().undo)
+	if b := s.backend; b != nil && s.w.pending > 0 && b.queue.Front().s == s {
+		return int(b.queue.Front().undo)
 	}
 	return s.statements.Mark()
 }

@@ -1,9 +1,11 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/pool"
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -151,7 +153,7 @@ func TestACancelThatOvertakesItsReadIsSentAgain(t *testing.T) {
 	w.playUntil(func() bool { return c.s.w.pending > 0 })
 	w.relay.Cancel(c.s.key)
 	w.play(2 * longRead)
-	w.want("the answer", c.answer(), codeCanceled)
+	w.want("the answer", c.answer(), failure.CodeCanceled)
 }
 
 func TestThePrimaryServesALoneClientOnlyWhileItIsAloneAndHurries(t *testing.T) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -53,7 +54,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 		facts |= w.owedIsolation()
 	}
 	s.askFacts(facts, 0)
-	s.loadModules(s.unloaded(stmts, bind, false), support)
+	s.loadModules(s.unloaded(stmts, bind, false), exchange.Support)
 	s.returnCursors(stmts, bind, false)
 	s.lend(stmts, bind)
 }
@@ -69,7 +70,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if s.owesCheck() && (!putOff || w.late != noLateDraw) && (facts&^probe.Isolation != 0 || len(w.unasked) > 0) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
 		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
-	} else if !putOff && s.checkSchema(support) {
+	} else if !putOff && s.checkSchema(exchange.Support) {
 		s.askWithLastValues(facts)
 		return true
 	}
@@ -105,6 +106,6 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	if watched {
 		s.backend.doubtStatements()
 	}
-	s.send(syncMessage, closing).reads = transactionOver
+	s.send(syncMessage, exchange.Closing).reads = exchange.TransactionOver
 	s.sendEpilogue()
 }

@@ -35,11 +35,11 @@ func (s *Session) noteParameters() {
 func (b *Backend) fixParameters() {
 	for _, s := range b.users {
 		w := s.w
-		if b.queue.len() == 0 || w == nil || !w.started {
+		if b.queue.Len() == 0 || w == nil || !w.started {
 			continue
 		}
 		answered := w.read && w.drain && w.asked == 0 && w.backendStatus == wire.Idle
-		if w.pending == 0 || answered && b.queue.front().s != s {
+		if w.pending == 0 || answered && b.queue.Front().s != s {
 			s.noteParameters()
 			w.paramsFixed = true
 		}

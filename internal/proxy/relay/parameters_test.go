@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/wire"
 )
 
@@ -17,8 +18,8 @@ func TestAReadIsNotToldTheParameterOfOneThatHasLeftItsStack(t *testing.T) {
 	s.activate()
 	s.backend, b.users = b, []*Session{s}
 	s.w.started, s.w.read, s.w.drain, s.w.seat, s.w.backendStatus = true, true, true, amongReads, wire.Idle
-	b.sendAlone(syncMessage, expect{role: client})
-	s.send(syncMessage, optional)
+	b.sendAlone(syncMessage, expect{role: exchange.Client})
+	s.send(syncMessage, exchange.Optional)
 
 	report, _ := (&pgproto3.ParameterStatus{Name: "application_name", Value: "another's"}).Encode(nil)
 	b.Receive(wire.AppendReady(report, wire.Idle))

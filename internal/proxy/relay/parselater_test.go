@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 )
 
@@ -63,7 +64,7 @@ func TestAParseWaitsForTheServerWhileThePoolCanGrow(t *testing.T) {
 	}{
 		"logins break":         {err: io.ErrUnexpectedEOF},
 		"the proxy is starved": {starved: 3 * stalledAfter},
-		"the server is full":   {err: newError(codeTooMany, "sorry, too many clients already"), early: true},
+		"the server is full":   {err: failure.New(failure.CodeTooMany, "sorry, too many clients already"), early: true},
 	} {
 		w := &failingLogins{simulation: newSimulation(t, 1, 16)}
 		w.relay.world = w

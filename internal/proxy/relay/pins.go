@@ -3,6 +3,8 @@ package relay
 import (
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -105,11 +107,11 @@ var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
 func (s *Session) readHoldings() {
 	switch {
 	case s.class.db.analyzer.Builtin():
-		s.run(sqlBuiltinHoldings, epilogue).reads = holdings
+		s.run(sqlBuiltinHoldings, exchange.Epilogue).reads = exchange.Holdings
 	case s.w.holdings.text.ran:
-		s.run(sqlAllHoldings, epilogue).reads = holdingsOfText
+		s.run(sqlAllHoldings, exchange.Epilogue).reads = exchange.HoldingsOfText
 	default:
-		s.run(sqlHoldings, epilogue).reads = holdings
+		s.run(sqlHoldings, exchange.Epilogue).reads = exchange.Holdings
 	}
 }
 
@@ -150,7 +152,7 @@ func errHoldingLost(lost session.Holdings) *wire.Error {
 	case lost&session.AdvisoryLocks != 0:
 		cause = replay.AdvisoryLocks
 	}
-	return errStateLost(cause, lost.String())
+	return failure.StateLost(cause, lost.String())
 }
 
-var errChangesLost = errStateLost(replay.SessionSettings, "the settings or channels that its last transaction may have changed")
+var errChangesLost = failure.StateLost(replay.SessionSettings, "the settings or channels that its last transaction may have changed")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -55,13 +56,13 @@ func (s *Session) planningOf(st *session.Statement) planning {
 // ensureOwnPlan is ensure for a client's statement, which is planned if there is a Bind.
 func (s *Session) ensureOwnPlan(st *session.Statement, bind []byte) (had bool) {
 	if st.Alias == "" || len(bind) == 0 {
-		return s.ensure(st, support)
+		return s.ensure(st, exchange.Support)
 	}
 	b, now := s.backend, s.planningOf(st)
 	if p := b.statements[st.Alias]; p != nil && !p.serves(st, now) {
 		p.doubted = true
 	}
-	had = s.ensure(st, support)
+	had = s.ensure(st, exchange.Support)
 	b.statements[st.Alias].planning = now
 	return had
 }
@@ -73,8 +74,8 @@ func (p *prepared) serves(st *session.Statement, now planning) bool {
 // mayBeSkipped reports whether the next message follows one of the client's that may yet fail, with no Sync between.
 func (s *Session) mayBeSkipped() bool {
 	queue := &s.backend.queue
-	for i := queue.len() - 1; i >= 0 && queue.at(i).sent != wire.Sync; i-- {
-		if queue.at(i).role == client {
+	for i := queue.Len() - 1; i >= 0 && queue.At(i).sent != wire.Sync; i-- {
+		if queue.At(i).role == exchange.Client {
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -67,7 +68,7 @@ func (s *Session) ask(req pool.Request) {
 	}
 	s.park(forBackend)
 	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
-		s.fail(errNoBackend)
+		s.fail(failure.NoBackend)
 	}
 }
 
@@ -126,7 +127,7 @@ func (r *Relay) schedule() {
 	for d := r.sched.Next(); d != nil; d = r.sched.Next() {
 		switch d := d.(type) {
 		case pool.Refuse:
-			sessionOf(d.Request).fail(errNoBackend)
+			sessionOf(d.Request).fail(failure.NoBackend)
 		case pool.SendBack:
 			sessionOf(d.Request).w.solo = true
 			sessionOf(d.Request).wake()

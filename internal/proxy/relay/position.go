@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -60,7 +61,7 @@ func (b *Backend) sendProbe() bool {
 		b.probes.reported, _ = b.r.frontier.Replayed(b.id.Node)
 	}
 	// Like the messages of a client that has left, these can fail without harm to what follows their Sync.
-	e := expect{role: client, reads: replicaPosition, oid: b.probes.sent}
+	e := expect{role: exchange.Client, reads: exchange.ReplicaPosition, oid: b.probes.sent}
 	if !b.probes.prepared {
 		b.probes.prepared = true
 		b.sendAlone(preparePosition, e)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -42,24 +43,24 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
 	modules, proves, names := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts), s.namesCaller(stmts)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
-		s.run(sqlBeginPrelude, prelude)
+		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {
 			s.scrub()
 		}
 		if discards {
-			s.discardPlans(prelude)
+			s.discardPlans(exchange.Prelude)
 		}
 		if s.applySettings(kept); b.settings.Has("search_path") {
 			b.schemas = s.eager.schemas
 		}
-		if s.loadModules(modules, prelude); proves {
-			s.proveProxy(prelude)
+		if s.loadModules(modules, exchange.Prelude); proves {
+			s.proveProxy(exchange.Prelude)
 		}
 		if names {
-			s.nameCaller(prelude)
+			s.nameCaller(exchange.Prelude)
 		}
-		s.claimSequences(stmts, prelude)
-		s.run(sqlCommit, prelude)
+		s.claimSequences(stmts, exchange.Prelude)
+		s.run(sqlCommit, exchange.Prelude)
 		s.w.implicit, changed = false, true
 	}
 	if borrows {
@@ -102,7 +103,7 @@ var identity = [...]string{"session_authorization", "role"}
 
 // applySettings gives the backend the needed values, and clears those that are someone else's.
 func (s *Session) applySettings(needed *session.Settings) {
-	b, batch := s.backend, s.batch(false, prelude)
+	b, batch := s.backend, s.batch(false, exchange.Prelude)
 	defer batch.send()
 	s.resetAhead(needed)
 	// Another role may lack the right to make the changes, so it goes first and comes last.
@@ -153,11 +154,11 @@ func (s *Session) resetAhead(needed *session.Settings) {
 	}
 	switch {
 	case foreign > 2*needed.Len()+atOnce && !b.settings.Has("temp_buffers"):
-		s.run(sqlResetAll, prelude)
+		s.run(sqlResetAll, exchange.Prelude)
 		b.settings = b.settings.Only(session.Identity)
 	case b.schemas != schemas && b.holdsAnother("search_path", needed):
 		// Otherwise the server plans the proxy's statement again, under each tenant's path in turn.
-		s.run(sqlResetSearchPath, prelude)
+		s.run(sqlResetSearchPath, exchange.Prelude)
 		b.settings.Delete("search_path")
 	}
 	if !b.settings.Has("search_path") {

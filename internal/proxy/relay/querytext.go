@@ -3,6 +3,8 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -13,9 +15,9 @@ import (
 // such a Query nothing at which it would have to be cut, but for the EXECUTE of a statement that calls it.
 
 var (
-	errTextNeedsCut = explained(newError(codeUnsupported, "a query that may call current_query() cannot be run whole"),
+	errTextNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may call current_query() cannot be run whole"),
 		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
-	errCommitNeedsText = explained(newError(codeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
+	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
 
@@ -26,7 +28,7 @@ func (s *Session) checkText(stmts []effects.Statement) step {
 	case anyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
 		return refuseWith(errTextNeedsCut)
 	case len(stmts) > 1 && w.values.Keeps(), anyOf(stmts, effects.ReadsSequence) && w.values.Differs():
-		return giveUpWith(errNotReplayed(replay.ShowsGenerated))
+		return giveUpWith(failure.NotReplayed(replay.ShowsGenerated))
 	}
 	return step{}
 }
@@ -86,6 +88,6 @@ func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
 	}
 	first := effects.Split(c.text(), s.told.Lexing, nil)[0]
 	w.options.follow(st)
-	s.run(s.r.control(c.text()[first.Start:first.End]), support)
+	s.run(s.r.control(c.text()[first.Start:first.End]), exchange.Support)
 	return true
 }

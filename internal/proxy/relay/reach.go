@@ -20,7 +20,7 @@ func (r *Relay) tendReach() {
 		var awaited, heard bool
 		for _, b := range r.backends {
 			if b.id.Node == node.Name {
-				awaited = awaited || b.State == pool.Dialing || b.queue.len() > 0 && !b.paused
+				awaited = awaited || b.State == pool.Dialing || b.queue.Len() > 0 && !b.paused
 				heard, b.heard = heard || b.heard, false
 			}
 		}

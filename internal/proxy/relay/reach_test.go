@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 )
 
@@ -20,7 +21,7 @@ func TestALongOutageCountsFromTheStartOfASlowRequest(t *testing.T) {
 		c.query(lockRow)
 		w.play(2 * time.Second)
 		fail(w)
-		if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary || w.now-sent < 9*time.Second {
+		if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary || w.now-sent < 9*time.Second {
 			t.Errorf("after a %s it got %q in %v", name, code, w.now-sent)
 		}
 	}
@@ -56,7 +57,7 @@ func TestASlowPrepareCountsTowardsTheWaitToExecute(t *testing.T) {
 	w.want("the first answer", c.await(sent), "")
 	w.crash()
 	c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
-	if code := c.await(sent); code != codeOutcomeUnknown && code != codeNoPrimary {
+	if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary {
 		t.Errorf("it got %q", code)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -79,7 +80,7 @@ func (s *Session) exactValue(name, shown string) string {
 	case s.backend != nil && s.hasRoomToPin():
 		s.w.opaque = true
 	default:
-		s.doom = errStateLost(replay.SessionSettings, "the setting "+name)
+		s.doom = failure.StateLost(replay.SessionSettings, "the setting "+name)
 	}
 	return shown
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -35,8 +37,8 @@ func (b *Backend) lose(cause *wire.Error) {
 // served returns the session that the backend is working or waiting for, if any. Once it has answered everything,
 // that is the last one that sent anything. Those ahead of it are done with the backend, though they may not have left it yet.
 func (b *Backend) served() *Session {
-	if b.queue.len() > 0 && b.queue.front().reads != signOfLife {
-		return b.queue.front().s
+	if b.queue.Len() > 0 && b.queue.Front().reads != exchange.SignOfLife {
+		return b.queue.Front().s
 	}
 	for i, s := range slices.Backward(b.users) {
 		if i == 0 || s.w != nil && s.w.started {
@@ -62,18 +64,18 @@ func (b *Backend) evacuate() []*Session {
 func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 	const maxMisfits = 2 // the first may be the backend's own fault
 	for _, s := range b.evacuate() {
-		switch w, bystander := s.w, s != culprit || e.role != prelude; {
+		switch w, bystander := s.w, s != culprit || e.role != exchange.Prelude; {
 		case s.closed:
 		case bystander && (w == nil || !w.read):
 			s.interrupted(b, nil) // its commit may be on its way
 		case bystander:
 			s.rerunAlone()
-		case s.told == nil && err.Code != codeCanceled && !s.metAnothersSetting(err.Code):
+		case s.told == nil && err.Code != failure.CodeCanceled && !s.metAnothersSetting(err.Code):
 			s.end(err)
 		case s.pin != 0:
 			s.end(errHoldingLost(s.pin))
 		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
-			s.end(errStateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
+			s.end(failure.StateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
 			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
 			w.commit.Skip()
@@ -132,7 +134,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == codeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
+	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
@@ -155,7 +157,7 @@ func (s *Session) mayHaveWrittenUnmarked() bool {
 // aimedAtSession reports whether a FATAL may be meant for the client: an
 // operator's terminate, one of its own timeouts, or its breach of the protocol.
 func aimedAtSession(code string) bool {
-	return code == codeAdminShutdown || code == codeProtocol || code == codeIdleInBlock || code == codeBlockTimeout
+	return code == failure.CodeAdminShutdown || code == failure.CodeProtocol || code == failure.CodeIdleInBlock || code == failure.CodeBlockTimeout
 }
 
 // resolve has the backend fenced, and its commit judged if it has one. Even
@@ -163,7 +165,7 @@ func aimedAtSession(code string) bool {
 // wasted on a server that is dying.
 func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	w := s.w
-	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == codeAdminShutdown, Finished: w.released != nil}
+	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == failure.CodeAdminShutdown, Finished: w.released != nil}
 	if w.commit.Phase() == replay.InDoubt {
 		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
 	}
@@ -269,9 +271,9 @@ func (s *Session) barToReplay() *wire.Error {
 	case cause == replay.NoMemory:
 		return s.r.errNoMemory()
 	case cause == replay.LocksLost && s.r.now >= w.due && !w.clientIdle():
-		return errNoPrimary // to ask about them
+		return failure.NoPrimary // to ask about them
 	default:
-		return errNotReplayed(cause)
+		return failure.NotReplayed(cause)
 	}
 }
 
@@ -301,7 +303,7 @@ func (s *Session) lostState() *wire.Error {
 		return errLostToDefinition
 	case w.commit.Phase() == replay.Proven:
 		if name := w.delta.Unread(); name != "" {
-			return errStateLost(replay.SessionSettings, "the setting "+name)
+			return failure.StateLost(replay.SessionSettings, "the setting "+name)
 		}
 	case mayHaveCommitted && w.delta.Any(session.Outlasting):
 		return errChangesLost

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
@@ -66,7 +67,7 @@ func TestDroppedJournalIsNeverReplayed(t *testing.T) {
 	c.query("rollback to a")
 	w.crash()
 	w.promote()
-	if code := c.query("commit"); code != codeSerialization || len(w.rows) > 0 {
+	if code := c.query("commit"); code != failure.CodeSerialization || len(w.rows) > 0 {
 		t.Errorf("COMMIT got %q, and the table has %v", code, w.rows)
 	}
 }
@@ -115,7 +116,7 @@ func TestAReplayThatIsBlockedIsRefusedInTime(t *testing.T) {
 		t.Fatal("the replay was given up while its client waited for nothing")
 	}
 	holder.query("commit")
-	if code := wait(w.relay.cfg.Hold - 100*time.Millisecond); code != codeSerialization || len(w.rows) > 0 {
+	if code := wait(w.relay.cfg.Hold - 100*time.Millisecond); code != failure.CodeSerialization || len(w.rows) > 0 {
 		t.Errorf("COMMIT got %q, and the table has %v", code, w.rows)
 	}
 }
@@ -129,7 +130,7 @@ func TestAReplayThatKeepsOthersWaitingIsGivenUp(t *testing.T) {
 	w.wait(1100 * time.Millisecond)
 	w.rowHolder = nil
 	w.want("the waiter's answer", waiter.answer(), "")
-	w.want("the holder's answers", holder.query(readTenant)+holder.query("commit"), codeSerialization+codeSerialization)
+	w.want("the holder's answers", holder.query(readTenant)+holder.query("commit"), failure.CodeSerialization+failure.CodeSerialization)
 	w.want("rows", len(w.rows), 0)
 }
 
@@ -139,7 +140,7 @@ func TestLocksAreNotTakenBackAcrossAnEpochOfOtherWork(t *testing.T) {
 	w.crash()
 	w.lastOpened, w.view.Epoch = 2, 2 // of which this proxy never hears
 	w.promote()
-	w.want("the COMMIT", holder.query("commit"), codeSerialization)
+	w.want("the COMMIT", holder.query("commit"), failure.CodeSerialization)
 	w.want("rows", len(w.rows), 0)
 }
 
@@ -171,7 +172,7 @@ func TestAReplaySendsItsRequestsTogether(t *testing.T) {
 
 // A block also runs again with no fault, when it must move to another backend.
 func TestAReplayThatATimeoutCutsShortStartsOver(t *testing.T) {
-	for timeouts, want := range map[int]string{1: "", replay.MaxAttempts: "", replay.MaxAttempts + 1: codeSerialization} {
+	for timeouts, want := range map[int]string{1: "", replay.MaxAttempts: "", replay.MaxAttempts + 1: failure.CodeSerialization} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient()
 		w.want("the block", c.query("begin")+c.query(readTenant)+c.query(readTenant), "")

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -23,7 +25,7 @@ func (s *Session) raise(e *wire.Error) {
 			w.lost = e
 		}
 		if w.lost != nil {
-			w.lost, w.untold, w.failedBefore = repeated(w.lost), looksUp, false
+			w.lost, w.untold, w.failedBefore = failure.Repeated(w.lost), looksUp, false
 			s.noteLoss(w.lost)
 		}
 	}
@@ -35,11 +37,11 @@ func (s *Session) raise(e *wire.Error) {
 // forRequest returns what the client may be told in place of an error of the proxy's.
 // Once part of its request has committed, any other would invite it to run all of it again.
 func (s *Session) forRequest(e *wire.Error) *wire.Error {
-	ownState := e.Code == codeNotRunnable && e.Routine == "" // it fails a block as a server's error would, but no server gives it
-	if !s.partlyDone || e.Code == codeOutcomeUnknown || serverWouldGive(e) && !ownState {
+	ownState := e.Code == failure.CodeNotRunnable && e.Routine == "" // it fails a block as a server's error would, but no server gives it
+	if !s.partlyDone || e.Code == failure.CodeOutcomeUnknown || serverWouldGive(e) && !ownState {
 		return e
 	}
-	return errPartlyDone(e)
+	return failure.PartlyDone(e)
 }
 
 // raisesLoss gives the error of a lost implicit transaction to the first message that expects
@@ -94,7 +96,7 @@ func (s *Session) refuse(e *wire.Error) {
 // sendRefusal aborts the backend's transaction with e, unless something already sent fails first.
 func (s *Session) sendRefusal(e *wire.Error) {
 	s.w.refusal = e
-	s.send(s.r.named(wire.Describe, 'S', noStatement), support).reads = refusal
+	s.send(s.r.named(wire.Describe, 'S', noStatement), exchange.Support).reads = exchange.Refusal
 	s.endSegment()
 }
 
@@ -108,10 +110,10 @@ func (s *Session) wakeToRefuse(e *wire.Error) {
 // serverWouldGive reports whether the proxy raises an error only in the server's place.
 func serverWouldGive(e *wire.Error) bool {
 	switch e.Code {
-	case codeProtocol, codeFailedBlock, codeNoBlock, codeNoStatement, codeNoRights, codeDuplicatePrepare, codeDuplicateCursor, codeNotRunnable, codeCanceled:
+	case failure.CodeProtocol, failure.CodeFailedBlock, failure.CodeNoBlock, failure.CodeNoStatement, failure.CodeNoRights, failure.CodeDuplicatePrepare, codeDuplicateCursor, failure.CodeNotRunnable, failure.CodeCanceled:
 		return true
 	}
-	return e == errResultChanged
+	return e == failure.ResultChanged
 }
 
 // reportedStatus hides a failure until the client has had its error. Some drivers roll

@@ -3,6 +3,7 @@ package relay
 import (
 	"testing"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/effects"
 )
 
@@ -18,11 +19,11 @@ func (c simpleClient) knows(texts ...string) {
 
 func TestALostValueAfterACommitDoesNotPassForARequestUndone(t *testing.T) {
 	for text, want := range map[string]string{
-		asksLost:                        codeNotRunnable,
-		"rollback;" + asksLost:          codeNotRunnable,
-		"commit;" + asksLost:            codeOutcomeUnknown,
-		"commit; begin;" + asksLost:     codeOutcomeUnknown,
-		"commit; deallocate never_made": codeNoStatement,
+		asksLost:                        failure.CodeNotRunnable,
+		"rollback;" + asksLost:          failure.CodeNotRunnable,
+		"commit;" + asksLost:            failure.CodeOutcomeUnknown,
+		"commit; begin;" + asksLost:     failure.CodeOutcomeUnknown,
+		"commit; deallocate never_made": failure.CodeNoStatement,
 		"commit; select 1/0":            "22012",
 	} {
 		w := newSimulation(t, 1, 2)
@@ -40,6 +41,6 @@ func TestOnlyTheRequestThatHasCommittedIsToldSo(t *testing.T) {
 	w.rowHolder = &server{}
 	w.want("the request", c.query("begin")+c.query(insertRow)+c.query(text), noAnswer)
 	w.crash()
-	w.want("its answer", c.await(w.now), codeOutcomeUnknown)
-	w.want("a later request", c.query("commit"), codeNoPrimary)
+	w.want("its answer", c.await(w.now), failure.CodeOutcomeUnknown)
+	w.want("a later request", c.query("commit"), failure.CodeNoPrimary)
 }

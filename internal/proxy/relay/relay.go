@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -161,7 +162,7 @@ type Relay struct {
 	stale      []waiter // for a replica to catch up
 	unsafe     []heldReply
 	unsafeFrom sources
-	unfenced   ring[unfenced]
+	unfenced   ring.Queue[unfenced]
 	strays     []*stray
 	notifying  []*Backend // those that hold notifications
 
@@ -364,7 +365,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 // lease for most of the hold. Idle connections stay, in case it comes back.
 func (r *Relay) abandonSilentPrimary() {
 	for _, b := range snapshot(r.backends) {
-		if b.queue.len() > 0 {
+		if b.queue.Len() > 0 {
 			b.lose(nil)
 		}
 	}

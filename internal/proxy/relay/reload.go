@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -83,8 +84,8 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 	}
 	if node := db.reloads.of(s.backend.id.Node); s.r.now >= node.askAt {
 		node.askAt = s.r.now + loadTimeEvery
-		e := s.run(sqlLoadTime, support)
-		e.reads, e.st = configLoadTime, st
+		e := s.run(sqlLoadTime, exchange.Support)
+		e.reads, e.st = exchange.ConfigLoadTime, st
 	}
 }
 
@@ -138,10 +139,10 @@ func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	if db.analyzer.RunsDo() {
 		discard = node.discard
 	}
-	s.runAheadOf(stmts, func(role role) {
+	s.runAheadOf(stmts, func(role exchange.Role) {
 		s.run(discard, role)
 		e := s.run(sqlLoadTime, role)
-		e.reads, e.oid = reloadHeeded, run
+		e.reads, e.oid = exchange.ReloadHeeded, run
 	})
 }
 

@@ -1,11 +1,12 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 )
 
-var errRoleRenamed = errStateLost(replay.SessionSettings, "a role that it had taken has been renamed")
+var errRoleRenamed = failure.StateLost(replay.SessionSettings, "a role that it had taken has been renamed")
 
 // endRenamedRoles follows a change of the catalog. A session's role goes to the next backend by its name, which may now be another's.
 func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -27,8 +28,8 @@ func (s *Session) noteParsing(st *session.Statement) {
 	for i, name := range quietParsing {
 		args[i] = []byte(name)
 	}
-	e := s.run(sqlGet[len(args)], support, args...)
-	e.reads, e.st = parseSettings, st
+	e := s.run(sqlGet[len(args)], exchange.Support, args...)
+	e.reads, e.st = exchange.ParseSettings, st
 	s.caughtUp()
 }
 

@@ -3,6 +3,8 @@ package relay
 import (
 	"strconv"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -12,10 +14,10 @@ import (
 // reply takes a reply to one of the session's messages, other than an error, a
 // notice or a ReadyForQuery.
 func (s *Session) reply(e *expect, msg []byte) {
-	if e.reads == firstColumns {
+	if e.reads == exchange.FirstColumns {
 		msg = asFirstDescribed(e.st, msg)
 	}
-	if e.role != client {
+	if e.role != exchange.Client {
 		s.read(e, msg)
 		return
 	}
@@ -72,72 +74,72 @@ const functionCallResponse = 'V'
 // read takes what the proxy asked for from the reply to a message of its own.
 func (s *Session) read(e *expect, msg []byte) {
 	w, row := s.w, wire.Body(msg)
-	if kind := msg[0]; e.reads == statementShape && (kind == wire.RowDescription || kind == wire.NoData) {
+	if kind := msg[0]; e.reads == exchange.StatementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		s.described(e, s.backend.types, msg)
-	} else if e.reads == cursorRows {
+	} else if e.reads == exchange.CursorRows {
 		w.holdings.cursor.take(msg)
 		return
-	} else if e.reads == requestEnded && kind == wire.CloseComplete {
+	} else if e.reads == exchange.RequestEnded && kind == wire.CloseComplete {
 		s.requestEnded(wire.InBlock)
 	} else if kind != wire.DataRow {
 		return
 	}
 	switch row.Uint16(); e.reads {
-	case settingValue:
+	case exchange.SettingValue:
 		s.gotValues(e.name, &row)
-	case privilegedValue:
+	case exchange.PrivilegedValue:
 		s.gotPrivileged(e.name, row.Value())
-	case roleOIDs:
+	case exchange.RoleOIDs:
 		s.gotRoles(&row)
-	case roleTaken:
+	case exchange.RoleTaken:
 		s.gotRoleTaken(e.name, row.Value())
-	case assignedSettings:
+	case exchange.AssignedSettings:
 		s.gotUnnamed(e.role, row.Value())
-	case settingSource:
+	case exchange.SettingSource:
 		s.gotSource(e, &row)
-	case sequenceValue:
+	case exchange.SequenceValue:
 		s.gotSequence(e.oid, row.Value())
-	case sequenceAndLastval:
+	case exchange.SequenceAndLastval:
 		s.gotSequence(e.oid, row.Value())
 		s.gotSequence(session.Lastval, row.Value())
-	case markerWritten:
+	case exchange.MarkerWritten:
 		w.commit.Logged = true
-	case transactionFacts:
+	case exchange.TransactionFacts:
 		s.gotFacts(*e, &row)
-	case configLoadTime:
+	case exchange.ConfigLoadTime:
 		s.gotLoadTime(e.st, row.Value())
-	case reloadHeeded:
+	case exchange.ReloadHeeded:
 		s.heededReload(e.oid, row.Value())
-	case schemaClosed:
+	case exchange.SchemaClosed:
 		s.backend.plans.schemas.gotClosed(row.Value())
-	case signalRights:
+	case exchange.SignalRights:
 		w.targets.gotRights(&row)
-	case parseSettings:
+	case exchange.ParseSettings:
 		gotParseSettings(e.st, &row)
-	case statementList:
+	case exchange.StatementList:
 		s.gotStatements(row.Value())
-	case countersReset:
+	case exchange.CountersReset:
 		s.resetStandbys(&row)
-	case timeLimited:
+	case exchange.TimeLimited:
 		w.timed = true
-	case changedNames:
+	case exchange.ChangedNames:
 		w.schema.gotNames(row.Value())
-	case cursorScrolls:
+	case exchange.CursorScrolls:
 		w.holdings.cursor.gotScrolls(&row)
-	case rewrittenRows:
+	case exchange.RewrittenRows:
 		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
-	case outputSetting:
+	case exchange.OutputSetting:
 		w.holdings.gotShown(e.name, row.Value())
-	case locksListed:
+	case exchange.LocksListed:
 		s.gotLocks(e, &row)
-	case holdings:
+	case exchange.Holdings:
 		s.backend.temp.got(row)
 		w.gotHoldings(&row)
-	case holdingsOfText:
+	case exchange.HoldingsOfText:
 		s.gotWhatTextHolds(e.role, &row)
-	case channelsAfterText:
+	case exchange.ChannelsAfterText:
 		w.holdings.text.mirror.got(s, row.Value())
-	case modulesBeforeText, modulesAfterText, seedSown, seedSampled, seedRestored:
+	case exchange.ModulesBeforeText, exchange.ModulesAfterText, exchange.SeedSown, exchange.SeedSampled, exchange.SeedRestored:
 		w.holdings.text.watch.read(s, e.reads, &row)
 	}
 }
@@ -148,17 +150,17 @@ func (s *Session) notice(e *expect, msg []byte) {
 	switch code := string(wire.Field(msg, 'C')); {
 	case string(wire.Field(msg, 'R')) == "SyncRepWaitForLSN":
 		// Someone has cut the wait for standbys short, so the commit is not safe yet.
-		if w.commit.Run(replay.Risk{Barrier: true}); e.role == epilogue {
+		if w.commit.Run(replay.Risk{Barrier: true}); e.role == exchange.Epilogue {
 			w.epilogue = failed
 		}
 	case w.targets != nil && s.askedForSignal(msg):
-	case code == codeAdminShutdown, code == codeCrashShutdown:
+	case code == failure.CodeAdminShutdown, code == failure.CodeCrashShutdown:
 		s.backend.warned = true // the connection is about to end, and that is no part of the reply
-	case e.role == closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
+	case e.role == exchange.Closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
 		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
-	case e.role == closing && code != codeNoBlock:
+	case e.role == exchange.Closing && code != failure.CodeNoBlock:
 		s.commitNotice(msg)
-	case e.role == client && (e.lock == nil || e.lock.hear(msg) != nil):
+	case e.role == exchange.Client && (e.lock == nil || e.lock.hear(msg) != nil):
 		b := s.backend
 		w.noteRows()
 		w.noteReplyTo(e)
@@ -172,23 +174,23 @@ func (s *Session) notice(e *expect, msg []byte) {
 func (s *Session) failedOn(e *expect, msg []byte) {
 	w := s.w
 	code := wire.Field(msg, 'C')
-	w.copying, w.drain, w.cutShort = false, true, w.cutShort || string(code) == codeCanceled
+	w.copying, w.drain, w.cutShort = false, true, w.cutShort || string(code) == failure.CodeCanceled
 	switch {
-	case e.role == epilogue:
+	case e.role == exchange.Epilogue:
 		w.epilogue = failed
 		s.noteDenied(code)
 		return
-	case e.role == optional:
-		if e.reads == sequenceValue || e.reads == sequenceAndLastval {
+	case e.role == exchange.Optional:
+		if e.reads == exchange.SequenceValue || e.reads == exchange.SequenceAndLastval {
 			s.missedSequence(e.oid, code)
 		}
-		if e.reads == sequenceAndLastval {
+		if e.reads == exchange.SequenceAndLastval {
 			s.missedSequence(session.Lastval, code)
 		}
 		return
 	case w.erred:
 		return // the proxy's own, behind a failed Query
-	case e.reads == cursorRows && string(code) == codeCanceled && !w.cancelled(): // no timeout applies where the commit reads them
+	case e.reads == exchange.CursorRows && string(code) == failure.CodeCanceled && !w.cancelled(): // no timeout applies where the commit reads them
 		s.declareAgain()
 		return
 	case s.splitTrain():
@@ -206,17 +208,17 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if w.commit.Fail(); mayQuoteValue(code) {
 		w.noteRows()
 	}
-	if e.role != loan {
+	if e.role != exchange.Loan {
 		w.assumeLateDraw()
 	}
-	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == closing // a deferred trigger may have drawn
-	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == loan
-	if string(code) == codeCanceled {
+	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == exchange.Closing // a deferred trigger may have drawn
+	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == exchange.Loan
+	if string(code) == failure.CodeCanceled {
 		w.overran = w.timed || s.madeWay()
 	}
 	position, placed := errorPosition(msg)
 	mistake := placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 // in the text: none of it ran
-	if len(e.fx) > 0 && string(code) != codeFailedBlock {
+	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
 		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
 		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
 			s.noteMade(e, st)
@@ -228,7 +230,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	s.statements.Undo(int(e.undo))
 	w.delta.Truncate(int(e.changes)) // the rest were skipped
-	if e.role == closing {
+	if e.role == exchange.Closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
 		if w.commitsQuery() {
 			w.out.DropTag()
@@ -237,7 +239,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	} else if w.overran && w.commitsQuery() {
 		w.out.DropTag()
 	}
-	if e.role == support {
+	if e.role == exchange.Support {
 		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
 	}
 	if mistake && e.fx[0].Flags&effects.Opaque != 0 {
@@ -245,7 +247,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		w.commit.NotRun(w.before.Risk)
 	}
 	switch unkept := w.values.Failed(string(code)); {
-	case e.reads == refusal:
+	case e.reads == exchange.Refusal:
 		told := s.report(s.forRequest(w.refusal))
 		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
 			w.endBlockBy(w.refusal)
@@ -255,18 +257,18 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		if msg = told.Append(nil); !s.rollbackUndoesAll() {
 			_ = s.report(told)
 		}
-	case string(code) == codeCanceled && w.displacement.signalled && !w.cancelled():
+	case string(code) == failure.CodeCanceled && w.displacement.signalled && !w.cancelled():
 		msg = s.report(s.forRequest(errDisplaced)).Append(nil)
 	case w.targets != nil && w.targets.refusal != nil:
 		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error
-		msg = s.report(s.forRequest(errNotReplayed(unkept))).Append(nil)
-	case string(code) == codeFailedBlock:
+		msg = s.report(s.forRequest(failure.NotReplayed(unkept))).Append(nil)
+	case string(code) == failure.CodeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
-		msg = errFailedBlock.Append(nil)
+		msg = failure.FailedBlock.Append(nil)
 	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
 		msg = s.report(s.forRequest(errSequenceLost)).Append(nil)
-	case e.sent == wire.Bind && string(code) == codeProtocol:
+	case e.sent == wire.Bind && string(code) == failure.CodeProtocol:
 		msg = s.withOwnName(msg, e.name)
 	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
 		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {

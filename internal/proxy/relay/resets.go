@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -59,12 +60,12 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	case sure == "":
 		return true
 	case s.pin != 0 || w.flags&pinning != 0:
-		s.refuse(explained(errResetInCode(codeUnsupported, sure), "The session is tied to a server connection that did not log in with that value.", "Send RESET as a statement."))
+		s.refuse(failure.Explained(errResetInCode(failure.CodeUnsupported, sure), "The session is tied to a server connection that did not log in with that value.", "Send RESET as a statement."))
 	case s.caughtUp():
 		if !slices.Contains(s.class.resetLate, sure) {
 			s.class.resetLate = append(s.class.resetLate, sure)
 		}
-		e := explained(because(replay.BackendUnfit, errResetInCode(codeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again.")
+		e := failure.Explained(failure.Because(replay.BackendUnfit, errResetInCode(failure.CodeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again.")
 		if !w.commit.Covered() { // to leave the backend would make its outcome unknown, so the next transaction moves
 			s.refuse(e)
 			return false
@@ -76,7 +77,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 }
 
 func errResetInCode(code, name string) *wire.Error {
-	return newError(code, `"%s" cannot be reset to its value from the startup packet here`, name)
+	return failure.New(code, `"%s" cannot be reset to its value from the startup packet here`, name)
 }
 
 // eachReset yields the settings that statements may reset other than by a RESET of their own, and whether that is worth an error.
@@ -136,7 +137,7 @@ func (s *Session) notePassedOver() {
 func (s *Session) mayResetAll() bool {
 	for name := range s.passedOver {
 		if first, has := s.startup.Get(name); has && !s.logsInWith(name, first) {
-			s.refuse(explained(errResetInCode(codeUnsupported, name), "RESET ALL would pass over it, since it has that value until the end of the transaction.", "Reset it by name, after the transaction."))
+			s.refuse(failure.Explained(errResetInCode(failure.CodeUnsupported, name), "RESET ALL would pass over it, since it has that value until the end of the transaction.", "Reset it by name, after the transaction."))
 			return false
 		}
 	}

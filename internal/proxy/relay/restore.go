@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -61,22 +63,22 @@ func (s *Session) setAgain(name, value string, local bool) {
 		return // the backend has gone back to it
 	}
 	if w.snapshotTaken || !w.block && w.script.active && !w.script.unfinished() || s.class.db.analyzer.Builtin() {
-		s.set(name, &value, local, support)
+		s.set(name, &value, local, exchange.Support)
 		return
 	}
 	command, exact := setCommand(name, value, local)
 	mayWait := !w.queried && !s.mayStartOver() && (w.block || w.snapshot)
 	switch secret := isCustom(name) && !s.class.db.analyzer.OfModule(name); {
 	case exact && !isCustom(name):
-		s.run(s.r.control(command), support)
+		s.run(s.r.control(command), exchange.Support)
 	case mayWait && secret && w.block:
 		w.putOff = append(w.putOff, startupValue{name: name, value: value, local: local})
 	case mayWait && !secret && command != nil:
 		s.backend.define(name)
-		s.run(&session.Statement{Text: command, Types: noParameters}, support) // which no backend keeps
-		s.run(sqlNothing, support)                                             // and pg_stat_activity does not go on showing
+		s.run(&session.Statement{Text: command, Types: noParameters}, exchange.Support) // which no backend keeps
+		s.run(sqlNothing, exchange.Support)                                             // and pg_stat_activity does not go on showing
 	default:
-		s.set(name, &value, local, support)
+		s.set(name, &value, local, exchange.Support)
 		w.noteEarly(name)
 	}
 }
@@ -157,7 +159,7 @@ func (s *Session) putBackByQuery() {
 		if v.masked {
 			s.copySetting(keptPrefix+v.name, v.name)
 		}
-		if s.set(v.name, &v.value, v.local, support); v.masked {
+		if s.set(v.name, &v.value, v.local, exchange.Support); v.masked {
 			s.copySetting(v.name, keptPrefix+v.name)
 		}
 	}
@@ -187,7 +189,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	return step{}
 }
 
-var errSnapshotTaken = explained(because(replay.BackendUnfit, newError(codeSerialization, "the snapshot has been taken too early")),
+var errSnapshotTaken = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "the snapshot has been taken too early")),
 	"A query has put back a setting from the startup packet after RESET, and the transaction cannot start over.", "Reset it before the transaction.")
 
 func (s *Session) mayStartOver() bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -28,7 +29,7 @@ const (
 	lostCheckpoint = "what the proxy's last worker had kept of it is damaged"
 )
 
-var errCrashes = explained(newError("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
+var errCrashes = failure.Explained(failure.New("XX000", "the request is refused, since the proxy has crashed twice while it worked on it"),
 	"It took no effect. The proxy's log has the details.", "")
 
 // Inherited is a session as another process has left it.
@@ -87,16 +88,16 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 	}
 	switch {
 	case in.torn:
-		return nil, nil, errStateLost(replay.WorkerDied, "the rest of a message that it was being sent")
+		return nil, nil, failure.StateLost(replay.WorkerDied, "the rest of a message that it was being sent")
 	case in.cut:
-		return in.giveUp(errStateLost(replay.WorkerDied, "a request or statements that were too large to be kept"))
+		return in.giveUp(failure.StateLost(replay.WorkerDied, "a request or statements that were too large to be kept"))
 	case in.crashes > 2*maxCrashes:
-		return in.giveUp(withSeverity(wire.SeverityFatal, errCrashes))
+		return in.giveUp(failure.WithSeverity(wire.SeverityFatal, errCrashes))
 	}
 	values, valuesErr := restorer.Load(saved, in.statements)
 	who, loginErr := login(cell)
 	if in.input, err = saved.Tape(checkpoint.Input); cmp.Or(err, valuesErr, loginErr) != nil || len(in.input) != in.progress.input() {
-		return in.giveUp(errStateLost(replay.WorkerDied, lostCheckpoint))
+		return in.giveUp(failure.StateLost(replay.WorkerDied, lostCheckpoint))
 	}
 	in.Login, in.State, in.standing, in.untold = who, values.State, values.Standing, values.Untold
 	return in, nil, nil
@@ -112,7 +113,7 @@ func (in *Inherited) InputCame(at time.Time) {
 // giveUp says first that a commit is in doubt. Some drivers run a statement again after a FATAL alone.
 func (in *Inherited) giveUp(fatal *wire.Error) (_ *Inherited, farewell []byte, err error) {
 	if in.mayCommit() || in.partlyDone {
-		farewell = wire.AppendReady(errCommitUnknown.Append(nil), wire.Idle)
+		farewell = wire.AppendReady(failure.CommitUnknown.Append(nil), wire.Idle)
 	}
 	return nil, fatal.Append(farewell), fatal
 }
@@ -151,7 +152,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
 	w.lost, w.untold, w.failedBefore = h.lost, h.untold, h.failedBefore
 	if w.lost != nil && w.block && !w.untold {
-		w.lost = repeated(w.lost)
+		w.lost = failure.Repeated(w.lost)
 	}
 	h.waiting = s.park(forVerdict)
 	catchUp()
@@ -263,9 +264,9 @@ func (s *Session) carryOn(h *heir) {
 func (h *heir) barToRestart() *wire.Error {
 	switch {
 	case !h.restarts, h.locking && h.unwatched:
-		return errNotReplayed(replay.WorkerDied)
+		return failure.NotReplayed(replay.WorkerDied)
 	case h.locking && !h.fenced:
-		return errNoPrimary
+		return failure.NoPrimary
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -176,7 +177,7 @@ func TestEveryRequestHasOneTrueAnswerWheneverTheProcessDies(t *testing.T) {
 				}
 			}
 			endings[code]++
-			if want, allowed := map[string]int{"": 1, codeOutcomeUnknown: 1, codeSerialization: 0}[code]; !allowed || rows()-before != want {
+			if want, allowed := map[string]int{"": 1, failure.CodeOutcomeUnknown: 1, failure.CodeSerialization: 0}[code]; !allowed || rows()-before != want {
 				t.Fatalf("seed %d: the client got %q, and there are %d more rows", seed, code, rows()-before)
 			}
 		}
@@ -200,9 +201,9 @@ func TestASuccessorThatSplitsAQueryOtherwiseNeitherSkipsNorRepeats(t *testing.T)
 		want             string
 	}{
 		{"begin;" + update, 18, 1, ""},
-		{"begin;" + update, 0, 1, codeSerialization},
-		{"begin;" + update, 0, 2, codeSerialization},
-		{"begin; commit;" + update, 0, 1, codeSerialization},
+		{"begin;" + update, 0, 1, failure.CodeSerialization},
+		{"begin;" + update, 0, 2, failure.CodeSerialization},
+		{"begin; commit;" + update, 0, 1, failure.CodeSerialization},
 	} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()

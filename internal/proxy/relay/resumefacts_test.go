@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/failure"
 )
 
 var bothProtocols = [...][]byte{simpleQuery(insertRow), runs(insertRow)}
@@ -49,13 +50,13 @@ func TestAWriteThatMayHaveBeenTerminatedIsNotRunAgain(t *testing.T) {
 		w, c := sendInBlock(t, request)
 		c.inherit(func(in *Inherited) { in.unwatched = true })
 		c.inherit()
-		w.want("the answer", c.answer(), codeSerialization)
+		w.want("the answer", c.answer(), failure.CodeSerialization)
 	}
 }
 
 func TestACancelWaitsForItsSessionToArrive(t *testing.T) {
 	for _, request := range bothProtocols {
-		for after, want := range map[time.Duration]string{time.Millisecond: codeCanceled, -time.Millisecond: ""} {
+		for after, want := range map[time.Duration]string{time.Millisecond: failure.CodeCanceled, -time.Millisecond: ""} {
 			cancel := func(c *keptClient) {
 				began := c.s.w.began
 				c.w.now += time.Second
@@ -91,7 +92,7 @@ func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
 		}
 		w.want("before the limit", len(c.link.out), 0)
 		w.wait(hold * 3 / 10)
-		w.want("at the limit", c.answer(), codeNoPrimary)
+		w.want("at the limit", c.answer(), failure.CodeNoPrimary)
 	}
 }
 
@@ -109,7 +110,7 @@ func TestTheTimeBeforeAnOutageCountsAcrossWorkers(t *testing.T) {
 		w.wait(hold * 43 / 100)
 		w.want("before the limit", len(c.link.out), 0)
 		w.wait(hold / 10)
-		w.want("at the limit", c.answer(), codeNoPrimary)
+		w.want("at the limit", c.answer(), failure.CodeNoPrimary)
 	}
 }
 
@@ -158,7 +159,7 @@ func TestIdleTimeRunsOnAcrossWorkers(t *testing.T) {
 }
 
 func TestASuccessorDoesNotAcknowledgeACommitWithoutItsNotices(t *testing.T) {
-	for defers, want := range map[bool]string{false: "", true: codeOutcomeUnknown} {
+	for defers, want := range map[bool]string{false: "", true: failure.CodeOutcomeUnknown} {
 		w, c := sendInBlock(t, simpleQuery(insertRow))
 		w.want("the write", c.answer(), "")
 		c.s.Receive(simpleQuery("commit"))

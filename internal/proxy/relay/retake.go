@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -23,7 +25,7 @@ import (
 //
 // A session of the proxy's own takes them, and then hands its backend over.
 
-var errCountLost = errStateLost(replay.AdvisoryLocks, "how often it had taken its advisory locks, which it has held until now")
+var errCountLost = failure.StateLost(replay.AdvisoryLocks, "how often it had taken its advisory locks, which it has held until now")
 
 type claimStage uint8
 
@@ -238,7 +240,7 @@ func (c *lockClaim) advance() {
 	if c.stage == awaitingBackend {
 		c.askForLocks()
 	}
-	if c.stage == granted && !s.closed && (s.w == nil || !s.w.started) && deputy.backend != nil && deputy.backend.queue.len() == 0 {
+	if c.stage == granted && !s.closed && (s.w == nil || !s.w.started) && deputy.backend != nil && deputy.backend.queue.Len() == 0 {
 		c.handOver()
 	}
 }
@@ -367,15 +369,15 @@ func (s *Session) setLocksAside() {
 	s.leaveUnjudged()
 	s.stopCounting()
 	s.endSegment()
-	s.run(sqlRollback, support)
+	s.run(sqlRollback, exchange.Support)
 	s.endSegment()
 	b.orphan(s)
-	for i := range b.queue.len() - 1 {
-		if e := b.queue.at(i); e.role == support {
-			e.role = optional // the block may have failed
+	for i := range b.queue.Len() - 1 {
+		if e := b.queue.At(i); e.role == exchange.Support {
+			e.role = exchange.Optional // the block may have failed
 		}
 	}
-	b.queue.at(b.queue.len() - 1).reads = transactionOver
+	b.queue.At(b.queue.Len() - 1).reads = exchange.TransactionOver
 	passBackend(s, s.newClaim(granted).appointDeputy())
 	b.resume()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
 )
@@ -13,7 +15,7 @@ import (
 // noteDenied follows an error of the epilogue. If the role may not ask what the transaction
 // has left, that is unknown, and the session keeps its backend.
 func (s *Session) noteDenied(code []byte) {
-	if w := s.w; string(code) == codeNoRights && (w.opaque || s.hasRoomToPin()) {
+	if w := s.w; string(code) == failure.CodeNoRights && (w.opaque || s.hasRoomToPin()) {
 		w.own, w.opaque = w.own|deniedInspection, true
 	}
 }
@@ -22,22 +24,22 @@ func (s *Session) noteDenied(code []byte) {
 func (w *work) inspects() bool { return !w.own.has(deniedInspection) }
 
 // listsSettings reports whether to read pg_settings. Before the commit, a refusal would fail the transaction.
-func (s *Session) listsSettings(role role) bool {
-	return s.w.inspects() && (role == epilogue || s.class.db.analyzer.ListsSettings())
+func (s *Session) listsSettings(role exchange.Role) bool {
+	return s.w.inspects() && (role == exchange.Epilogue || s.class.db.analyzer.ListsSettings())
 }
 
 // A session may have made a setting with the rights of a role that it had taken. Another backend gets it under such a role too.
 
 var (
-	sqlTakeRights   = session.Own(probe.TakeRights, oidText, oidText)
+	sqlTakeRights   = session.Own(probe.TakeRights, exchange.OIDText, exchange.OIDText)
 	lateCheckedPart = []string{"plpgsql.variable_conflict", "plperl.", "pltcl.", "pgcrypto.", "postgis.gdal_", "postgis.enable_outdb_"}
 )
 
 // noteRefusedSettings follows a prelude that has failed with that code.
 func (s *Session) noteRefusedSettings(code string) {
-	if code == codeNoRights && s.told != nil {
+	if code == failure.CodeNoRights && s.told != nil {
 		s.class.takesRights = true
-	} else if code == codeNoRights {
+	} else if code == failure.CodeNoRights {
 		s.w.loginDenials++
 	}
 }
@@ -45,7 +47,7 @@ func (s *Session) noteRefusedSettings(code string) {
 // metAnothersSetting reports whether a login's prelude may have failed for lack of the right to clear what another session had set.
 // The next backend is scrubbed, which takes none.
 func (s *Session) metAnothersSetting(code string) bool {
-	return code == codeNoRights && s.w.loginDenials == 1 && !s.needsRights()
+	return code == failure.CodeNoRights && s.w.loginDenials == 1 && !s.needsRights()
 }
 
 // mayNeedRole reports whether the user that logged in may be unable to change a setting. A module that

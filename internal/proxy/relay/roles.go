@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -22,7 +23,7 @@ const oidSuffix = " oid"
 
 var (
 	sqlRoles    = session.Own(probe.Roles)
-	sqlTakeRole = session.Own(probe.TakeRole, oidBool, oidText, oidBytea, oidOID)
+	sqlTakeRole = session.Own(probe.TakeRole, exchange.OIDBool, exchange.OIDText, exchange.OIDBytea, exchange.OIDOID)
 )
 
 func isTakenRole(entry string) bool { return strings.HasPrefix(entry, takenRole) }
@@ -62,11 +63,11 @@ func (s *Session) noteRole(setting, name string, oid []byte, held bool) {
 }
 
 // readRoles follows the reading of the values.
-func (s *Session) readRoles(role role) {
+func (s *Session) readRoles(role exchange.Role) {
 	w := s.w
-	changed := w.delta.Has(session.Assigned, "role") || role == epilogue && w.doubts.unnamed != noSettings
+	changed := w.delta.Has(session.Assigned, "role") || role == exchange.Epilogue && w.doubts.unnamed != noSettings
 	if changed && !s.class.db.analyzer.Builtin() {
-		s.run(sqlRoles, role).reads = roleOIDs
+		s.run(sqlRoles, role).reads = exchange.RoleOIDs
 	}
 }
 
@@ -94,8 +95,8 @@ func (b *setBatch) addRole(setting, name string) {
 	}
 	b.send()
 	e := s.run(sqlTakeRole, b.role, b.args[0], []byte(setting), []byte(name), oid)
-	if oid == nil && b.role == prelude && !s.w.replica {
-		e.reads, e.name = roleTaken, setting
+	if oid == nil && b.role == exchange.Prelude && !s.w.replica {
+		e.reads, e.name = exchange.RoleTaken, setting
 	}
 }
 

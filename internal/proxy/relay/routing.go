@@ -65,16 +65,16 @@ func (s *Session) divert() {
 	if w.fresh == 0 {
 		w.fresh = r.frontier.LazyTicket()
 	}
-	*r.diverted.push() = waiter{s, s.serial}
+	*r.diverted.Push() = waiter{s, s.serial}
 }
 
 // recallDiverted moves diverted reads to replicas that have caught up with them.
 func (r *Relay) recallDiverted() {
-	for r.diverted.len() > 0 {
-		if oldest := *r.diverted.front(); oldest.valid() && !oldest.s.tryReplica() {
+	for r.diverted.Len() > 0 {
+		if oldest := *r.diverted.Front(); oldest.valid() && !oldest.s.tryReplica() {
 			return // the rest are younger
 		}
-		r.diverted.pop()
+		r.diverted.Pop()
 	}
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
@@ -19,26 +20,26 @@ type findings struct {
 }
 
 // rule is the decision of both recoveries. failure is nil if the transaction is to be acknowledged, or to run again.
-func (f findings) rule(c *replay.Commit) (action replay.Action, failure *wire.Error) {
+func (f findings) rule(c *replay.Commit) (action replay.Action, told *wire.Error) {
 	action = c.Decide(replay.Facts{ReplyKnown: f.replyKnown, StateLost: f.lost != nil, Barred: f.bar != nil, Attempts: f.attempts})
 	switch {
 	case action == replay.Acknowledge:
 	case action == replay.ReportNoReply && f.goesOn:
-		failure = errPartlyDone(errReplyLost)
+		told = failure.PartlyDone(failure.ReplyLost)
 	case action == replay.ReportNoReply:
-		failure = errReplyLost
+		told = failure.ReplyLost
 	case action == replay.ReportUnknown && (c.Covered() || c.Token != 0 && c.Phase() == replay.Unknown):
-		failure = errCommitUnknown
+		told = failure.CommitUnknown
 	case action == replay.ReportUnknown:
-		failure = errEffectUnknown
+		told = failure.EffectUnknown
 	case action == replay.EndSession:
-		failure = f.lost
+		told = f.lost
 	case f.cancelled:
-		failure = errCanceled
+		told = failure.Canceled
 	case action == replay.Abort:
-		failure = cmp.Or(f.bar, errNotReplayed(replay.TooManyAttempts))
+		told = cmp.Or(f.bar, failure.NotReplayed(replay.TooManyAttempts))
 	}
-	return action, failure
+	return action, told
 }
 
 // requestGoesOn is for a frozen attempt. A request whose Sync has yet to come may.

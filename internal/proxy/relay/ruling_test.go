@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/tools/testkit"
@@ -20,7 +21,7 @@ func TestASuccessorKnowsThatNamesWereComputed(t *testing.T) {
 	c.checkpoint()
 	c.inherit()
 	c.inherit()
-	w.want("the commit", c.query("commit"), codeSerialization)
+	w.want("the commit", c.query("commit"), failure.CodeSerialization)
 	w.want("it may have made one", c.s.computedEarlier("app.x"), true)
 }
 
@@ -38,7 +39,7 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 		c.checkpoint()
 		db.changing = effects.Changes{}
 		c.inherit()
-		w.want("the answer", c.answer(), codeOutcomeUnknown)
+		w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	}
 }
 
@@ -56,7 +57,7 @@ func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
 		testkit.Must(t, err)
 		c.s.class.db.analyzer, w.servers = redefined, nil
 		c.inherit()
-		w.want("the answer", c.answer(), codeOutcomeUnknown)
+		w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	}
 }
 
@@ -69,7 +70,7 @@ func TestAMarkerDoesNotClearWhatMayHaveCommittedByItself(t *testing.T) {
 	c.s.w.blind, w.servers = true, nil
 	c.checkpoint()
 	c.inherit()
-	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	w.wait(2 * doomDelay)
 	w.want("its state is named as lost", c.s.closed, true)
 }
@@ -85,7 +86,7 @@ func TestASuccessorRefusesWithinTheLimitIfItStillCan(t *testing.T) {
 }
 
 func TestAClientGetsBackTheIdleTimeThatAHoldHasUsed(t *testing.T) {
-	for idle, want := range map[time.Duration]string{time.Second: codeSerialization, 3 * time.Second: codeIdleInBlock} {
+	for idle, want := range map[time.Duration]string{time.Second: failure.CodeSerialization, 3 * time.Second: failure.CodeIdleInBlock} {
 		w := newAsyncSimulation(t)
 		c := w.newClient()
 		c.query("begin; insert into t values (1)")
@@ -96,7 +97,7 @@ func TestAClientGetsBackTheIdleTimeThatAHoldHasUsed(t *testing.T) {
 		w.quorumDelay = 1
 		w.want("the held answer", c.answer(), "")
 		s := w.servers[0]
-		s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
+		s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: failure.CodeIdleInBlock})
 		s.flush()
 		s.dead = true
 		if w.wait(idle); !c.s.closed {

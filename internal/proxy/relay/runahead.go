@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -21,7 +22,7 @@ func (s *Session) runsAhead(end int) bool {
 // runAhead takes the message that has just been sent for the end of the client's request.
 func (s *Session) runAhead() {
 	queue := &s.backend.queue
-	queue.at(queue.len() - 1).reads = requestEnded
+	queue.At(queue.Len() - 1).reads = exchange.RequestEnded
 	s.w.ahead++
 }
 

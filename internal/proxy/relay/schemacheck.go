@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -16,13 +17,13 @@ import (
 
 var (
 	sqlSchemaCheck        = session.Own(probe.SchemaCheck)
-	sqlFailingSchemaCheck = session.Own(probe.FailingSchemaCheck, oidText)
+	sqlFailingSchemaCheck = session.Own(probe.FailingSchemaCheck, exchange.OIDText)
 
-	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, oidText)
-	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, oidText, oidText)
+	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, exchange.OIDText)
+	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, exchange.OIDText, exchange.OIDText)
 
-	sqlDomainCheck        = session.Own(probe.DomainCheck, oidText, oidText, oidText)
-	sqlFailingDomainCheck = session.Own(probe.FailingDomainCheck, oidText, oidText, oidText, oidText)
+	sqlDomainCheck        = session.Own(probe.DomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText)
+	sqlFailingDomainCheck = session.Own(probe.FailingDomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText, exchange.OIDText)
 
 	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
 )
@@ -90,7 +91,7 @@ func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 		return true
 	}
 	s.promptChecks = 100
-	if s.checkSchema(support); !s.caughtUp() || !s.judgedAgain() {
+	if s.checkSchema(exchange.Support); !s.caughtUp() || !s.judgedAgain() {
 		return false
 	}
 	w.own &^= putOffCheck
@@ -98,12 +99,12 @@ func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 }
 
 // checkSchema sends the check that the session's statements need, and reports whether they needed one.
-func (s *Session) checkSchema(role role) bool {
+func (s *Session) checkSchema(role exchange.Role) bool {
 	if !s.owesCheck() || s.w.read && s.backend.checks.gathering {
 		return false
 	}
 	if s.w.read {
-		role = optional
+		role = exchange.Optional
 	}
 	s.sendCheck(sqlSchemaCheck, role)
 	return true
@@ -112,7 +113,7 @@ func (s *Session) checkSchema(role role) bool {
 // sendCheck has it also look for the changes that only the event trigger would tell, or else for those to domains.
 // Both would keep locks on the catalogs while a block's client is idle. So a block has a refresh at its end for the
 // first, and leaves the second to its end unless a statement may have gone without a setting.
-func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
+func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[]byte) {
 	w, b := s.w, s.backend
 	fails, signed, ofDomains := st == sqlFailingSchemaCheck, sqlSignedSchemaCheck, sqlDomainCheck
 	if b.checks.Send(fails); fails {
@@ -120,13 +121,13 @@ func (s *Session) sendCheck(st *session.Statement, role role, args ...[]byte) {
 	}
 	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.block {
 		st, args = signed, append(args, []byte(sign))
-	} else if !w.block || role != support || s.differsInSettings() {
+	} else if !w.block || role != exchange.Support || s.differsInSettings() {
 		if domains := b.domainsToCheck(); domains != nil {
 			st, args = ofDomains, append(args, domains...)
 		}
 		w.owesDomains = false
 	}
-	s.run(st, role, args...).reads = schemaChecked
+	s.run(st, role, args...).reads = exchange.SchemaChecked
 }
 
 // domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
@@ -152,10 +153,10 @@ func (b *Backend) checkReads() {
 		return
 	}
 	if !last.w.open {
-		last.sendCheck(sqlSchemaCheck, optional)
-		last.send(syncMessage, optional)
+		last.sendCheck(sqlSchemaCheck, exchange.Optional)
+		last.send(syncMessage, exchange.Optional)
 	} else if len(b.users) > 1 {
-		last.sendCheck(sqlSchemaCheck, support)
+		last.sendCheck(sqlSchemaCheck, exchange.Support)
 		last.flush()
 	}
 }
@@ -172,13 +173,13 @@ func (s *Session) checkedForCommit(commits bool) bool {
 	case w.check == 0 || w.status == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
-		s.sendCheck(sqlFailingSchemaCheck, loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
+		s.sendCheck(sqlFailingSchemaCheck, exchange.Loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
 		return true
 	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
-		s.checkSchema(closing)
+		s.checkSchema(exchange.Closing)
 		return true
 	}
-	s.checkSchema(support)
+	s.checkSchema(exchange.Support)
 	return s.caughtUp() && s.judgedAgain()
 }
 
@@ -203,7 +204,7 @@ func (b *Backend) arm() {
 	if db := b.class.db; db.loaded && !db.analyzer.Builtin() {
 		b.checks.Send(false)
 		b.link.Write(firstCheck)
-		*b.queue.push() = expect{sent: wire.Query, role: optional, reads: schemaChecked}
+		*b.queue.Push() = expect{sent: wire.Query, role: exchange.Optional, reads: exchange.SchemaChecked}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -15,8 +16,8 @@ import (
 // the right too. If not, the session moves to a backend on which the server makes the check.
 
 var (
-	sqlClosedSchemas        = session.Own(probe.ClosedSchemas, oidText)
-	sqlClosedSchemasByLists = session.Own(probe.ClosedSchemasByLists, oidText)
+	sqlClosedSchemas        = session.Own(probe.ClosedSchemas, exchange.OIDText)
+	sqlClosedSchemasByLists = session.Own(probe.ClosedSchemasByLists, exchange.OIDText)
 )
 
 // schemaUse is a backend's part in that.
@@ -90,11 +91,11 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 		if !s.class.db.analyzer.TellsChanges() {
 			question = sqlClosedSchemasByLists
 		}
-		s.runAheadOf(stmts, func(role role) {
+		s.runAheadOf(stmts, func(role exchange.Role) {
 			for _, needs := range doubted {
 				if !slices.Contains(use.asked, needs.Hash) {
 					use.asked = append(use.asked, needs.Hash)
-					s.run(question, role, needs.Lists).reads = schemaClosed
+					s.run(question, role, needs.Lists).reads = exchange.SchemaClosed
 				}
 			}
 		})

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -62,14 +63,14 @@ func (s *Session) scrub() {
 	b.temp.changeHands()
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
-		s.run(st, prelude)
+		s.run(st, exchange.Prelude)
 	}
 	if s.class.db.analyzer.Builtin() {
 		return // it has no code that could prepare a statement
 	}
 	if b.ranUnseen {
 		b.ranUnseen = false
-		s.run(sqlDeallocateAll, prelude)
+		s.run(sqlDeallocateAll, exchange.Prelude)
 		clear(b.statements)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
@@ -143,7 +144,7 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	if len(value) != 8 {
 		s.w.unreadable = s.w.unreadable || allowed != nil && !isTrue(allowed)
 		if isTrue(allowed) && slices.Contains(s.w.values.Kept(), oid) { // it has issued nothing since it was restarted
-			s.fail(errNotReplayed(replay.SequenceBehind))
+			s.fail(failure.NotReplayed(replay.SequenceBehind))
 		}
 		return
 	}
@@ -153,7 +154,7 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 		key.Floor.File, key.Floor.Descends = binary.BigEndian.Uint32(file), int64(binary.BigEndian.Uint64(increment)) < 0
 	}
 	if s.w.values.Behind(oid, n, key.Floor.Descends) {
-		s.fail(errNotReplayed(replay.SequenceBehind))
+		s.fail(failure.NotReplayed(replay.SequenceBehind))
 		return
 	}
 	sequence, round := s.r.roomOf(key), c.join()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -12,13 +13,6 @@ import (
 )
 
 const (
-	oidBool     = 16
-	oidBytea    = 17
-	oidText     = 25
-	oidOID      = 26
-	oidRegclass = 2205
-	oidLSN      = 3220
-
 	// ownPortal keeps the proxy's statements off the client's unnamed portal.
 	ownPortal = session.ReservedPrefix + "portal"
 	// noStatement is never prepared.
@@ -35,16 +29,16 @@ var (
 	sqlIsolation         = session.Own("SHOW transaction_isolation")
 	sqlFireDeferred      = session.Own("SET CONSTRAINTS ALL IMMEDIATE")
 	sqlDiscardSequences  = session.Own("DISCARD SEQUENCES")
-	sqlMarker            = session.Own(probe.Marker, oidText)
-	sqlForcedMarker      = session.Own(probe.ForcedMarker, oidText)
-	sqlAsyncMarker       = session.Own(probe.AsyncMarker, oidText, oidLSN)
-	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, oidText, oidLSN)
+	sqlMarker            = session.Own(probe.Marker, exchange.OIDText)
+	sqlForcedMarker      = session.Own(probe.ForcedMarker, exchange.OIDText)
+	sqlAsyncMarker       = session.Own(probe.AsyncMarker, exchange.OIDText, exchange.OIDLSN)
+	sqlForcedAsyncMarker = session.Own(probe.ForcedAsyncMarker, exchange.OIDText, exchange.OIDLSN)
 	sqlBarrier           = session.Own(probe.Barrier)
 	sqlLimitTime         = session.Own(probe.LimitTime)
 	sqlLiftLimit         = session.Own(probe.LiftLimit)
-	sqlCopy              = session.Own(probe.Copy, oidText, oidText)
-	sqlCurrval           = session.Own(probe.Currval, oidRegclass)
-	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, oidRegclass)
+	sqlCopy              = session.Own(probe.Copy, exchange.OIDText, exchange.OIDText)
+	sqlCurrval           = session.Own(probe.Currval, exchange.OIDRegclass)
+	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, exchange.OIDRegclass)
 	sqlLastval           = session.Own(probe.Lastval)
 	sqlHoldings          = session.Own(probe.Holdings)
 
@@ -52,83 +46,12 @@ var (
 	flushMessage = wire.Begin(nil, wire.Flush)
 )
 
-// role says whose a message is, and so what becomes of its replies.
-type role uint8
-
-const (
-	client   role = iota // they go to the client
-	support              // they are dropped, but an error is the client's
-	prelude              // an error means that the backend lacks the session's state
-	loan                 // an error means that a write could not borrow its settings, and runs again alone
-	closing              // support for the end of a transaction; an error ends it too
-	epilogue             // it follows the transaction; an error is the proxy's trouble
-	optional             // an error is ignored
-)
-
-// reading says what the proxy wants from the reply to a message of its own.
-type reading uint8
-
-const (
-	nothing reading = iota
-	settingValue
-	settingSource
-	privilegedValue
-	roleOIDs
-	roleTaken
-	assignedSettings
-	moduleLoaded
-	plansDiscarded
-	sequenceValue
-	sequenceAndLastval
-	holdings
-	holdingsOfText
-	channelsAfterText
-	modulesBeforeText
-	modulesAfterText
-	seedSown
-	seedSampled
-	seedRestored
-	locksListed
-	cursorRows
-	cursorScrolls
-	rewrittenRows
-	outputSetting
-	signOfLife
-	changedNames
-	sequencesCleared
-	portalClosed
-	statementClosed
-	blockOpened
-	refusal // its error stands for the attempt's refusal
-	markerWritten
-	timeLimited
-	parseSettings
-	statementList
-	countersFlushed
-	countersReset
-	signalRights
-	transactionFacts
-	configLoadTime
-	reloadHeeded
-	schemaClosed
-	schemaChecked
-	knocked      // on the message that goes ahead of all that an attempt sends
-	requestEnded // on the last message of a request that a replay has not waited for
-
-	barrierDone
-	sampleEnded
-	statementShape
-	firstColumns
-	replicaPosition // on every message of a probe, whose number is in oid
-	transactionOver // on the message whose ReadyForQuery follows a commit
-)
-
 // expect is one message that a backend has yet to answer.
 type expect struct {
 	s      *Session // nil if nobody waits for it any more
 	sent   byte
-	role   role
-	reads  reading
+	role   exchange.Role
+	reads  exchange.Reading
 	facts  probe.Facts
 	simple bool // it is part of running a Query
 	wasted bool // it is a client's part of a read that nobody waits for any more
@@ -151,13 +74,13 @@ func (e *expect) awaitsReady() bool {
 
 // send writes a message to the session's backend, and queues what to do with
 // the replies. The result is valid until the next send.
-func (s *Session) send(msg []byte, role role) *expect {
+func (s *Session) send(msg []byte, role exchange.Role) *expect {
 	s.backend.link.Write(msg)
 	return s.expect(msg[0], role)
 }
 
 // sendAround is send for a message whose body goes on with some of the client's input, or a statement's text.
-func (s *Session) sendAround(head, body, tail []byte, role role) *expect {
+func (s *Session) sendAround(head, body, tail []byte, role exchange.Role) *expect {
 	link := s.backend.link
 	if link.Write(head); s.staysPut(body) {
 		link.Lend(body)
@@ -171,21 +94,21 @@ func (s *Session) sendAround(head, body, tail []byte, role role) *expect {
 // forward is send for a message as the client sent it.
 func (s *Session) forward(msg []byte) *expect {
 	if len(msg) < largeMessage {
-		return s.send(msg, client)
+		return s.send(msg, exchange.Client)
 	}
-	return s.sendAround(msg[:1], msg[1:], nil, client)
+	return s.sendAround(msg[:1], msg[1:], nil, exchange.Client)
 }
 
-func (s *Session) expect(kind byte, role role) *expect {
+func (s *Session) expect(kind byte, role exchange.Role) *expect {
 	w, b := s.w, s.backend
 	s.kept.sentTo(b)
-	e := b.queue.push()
+	e := b.queue.Push()
 	*e = expect{
 		s: s, sent: kind, role: role, simple: w.script.active,
 		undo: int32(s.statements.Mark()), changes: int32(w.delta.Len()),
 	}
 	w.pending++
-	if role == client {
+	if role == exchange.Client {
 		w.asked++
 	}
 	w.implicit = e.sent == wire.Execute || w.implicit && !e.awaitsReady()
@@ -202,7 +125,7 @@ func (b *Backend) sendAlone(messages []byte, e expect) {
 		if e.sent = msg[0]; e.sent == wire.Query {
 			b.unnamed = nil
 		}
-		*b.queue.push() = e
+		*b.queue.Push() = e
 	}
 }
 
@@ -216,15 +139,15 @@ func (s *Session) flush() {
 // endSegment has the backend report its status, and waits for it.
 func (s *Session) endSegment() {
 	if s.w.open {
-		s.send(syncMessage, support)
+		s.send(syncMessage, exchange.Support)
 	}
 	s.w.drain = true
 }
 
 // sendClose drops a statement ('S') or a portal ('P').
-func (s *Session) sendClose(kind byte, name string, role role) {
+func (s *Session) sendClose(kind byte, name string, role exchange.Role) {
 	if e := s.send(s.r.named(wire.Close, kind, name), role); kind == 'S' {
-		e.reads, e.name = statementClosed, name
+		e.reads, e.name = exchange.StatementClosed, name
 	}
 }
 
@@ -236,15 +159,15 @@ func (r *Relay) named(message, kind byte, name string) []byte {
 
 // run executes a statement of the proxy's own. Arguments and results are
 // binary. It returns the entry for the rows.
-func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect {
+func (s *Session) run(st *session.Statement, role exchange.Role, args ...[]byte) *expect {
 	if b := s.backend; b.portalLeft {
 		b.portalLeft = false
-		s.send(closeOwnPortal, role).reads = portalClosed
+		s.send(closeOwnPortal, role).reads = exchange.PortalClosed
 	}
 	st = s.underPath(st, role)
 	s.ensure(st, role)
 	portal := ownPortal
-	if role == prelude && s.w.borrower == nil {
+	if role == exchange.Prelude && s.w.borrower == nil {
 		portal = "" // the client has none yet, and this one needs no Close
 	}
 	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portal), st.Alias)
@@ -262,8 +185,8 @@ func (s *Session) run(st *session.Statement, role role, args ...[]byte) *expect 
 		return s.send(executeUnnamed, role)
 	}
 	s.send(executeOwnPortal, role)
-	s.send(closeOwnPortal, role).reads = portalClosed
-	return s.backend.queue.at(s.backend.queue.len() - 2)
+	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
+	return s.backend.queue.At(s.backend.queue.Len() - 2)
 }
 
 var (
@@ -280,10 +203,10 @@ type ownVariant struct {
 
 // underPath returns the copy of st for the search path that it will most likely run under.
 // The server would plan it again each time that the path leads to other schemas.
-func (s *Session) underPath(st *session.Statement, role role) *session.Statement {
+func (s *Session) underPath(st *session.Statement, role exchange.Role) *session.Statement {
 	const most = 4096
 	key := ownVariant{st, s.backend.schemas}
-	if s.w.borrower != nil && (role == support || role == closing || role == loan && s.w.executed) {
+	if s.w.borrower != nil && (role == exchange.Support || role == exchange.Closing || role == exchange.Loan && s.w.executed) {
 		key.schemas = s.eager.schemas
 	}
 	if key.schemas == 0 || !bytes.HasPrefix(st.Text, []byte("select")) {

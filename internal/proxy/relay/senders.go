@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -18,9 +19,9 @@ import (
 // That makes the commit take the server's one lock for notifying. So it is not done for a trigger or
 // function that only may notify, unless the session listens, and could take its own for another's.
 
-var sqlSign, sqlSignOff = session.Own(probe.Sign, oidText), session.Own(probe.SignOff)
+var sqlSign, sqlSignOff = session.Own(probe.Sign, exchange.OIDText), session.Own(probe.SignOff)
 
-var sqlSignOffWithRecord = session.Own(probe.SignOffWithRecord, oidText)
+var sqlSignOffWithRecord = session.Own(probe.SignOffWithRecord, exchange.OIDText)
 
 var sqlSignOffAfter = session.Own(`NOTIFY "` + probe.SenderChannel + `"`)
 
@@ -42,9 +43,9 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
 	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1 && !anyOf(stmts, effects.Unparsed)
 	if w.signed = signedOn; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
-		s.run(sqlSign, support, pid)
+		s.run(sqlSign, exchange.Support, pid)
 	} else {
-		s.run(s.r.control(fmt.Appendf(nil, `NOTIFY "%s", '%s'`, probe.SenderChannel, pid)), support)
+		s.run(s.r.control(fmt.Appendf(nil, `NOTIFY "%s", '%s'`, probe.SenderChannel, pid)), exchange.Support)
 	}
 }
 
@@ -58,12 +59,12 @@ func (s *Session) endNotifications() {
 		return
 	}
 	if s.w.flags&effects.Deferred != 0 && !s.w.leavesDeferred() {
-		s.run(sqlFireDeferred, closing)
+		s.run(sqlFireDeferred, exchange.Closing)
 	}
 	if record := s.copiesRecord(); record != nil {
-		s.run(sqlSignOffWithRecord, closing, record)
+		s.run(sqlSignOffWithRecord, exchange.Closing, record)
 	} else {
-		s.run(sqlSignOff, closing)
+		s.run(sqlSignOff, exchange.Closing)
 	}
 	s.w.signed = signedOffWithin
 	s.w.holdings.unsure |= control.NoNotification // a claim must find each commit that its hub may have heard of
@@ -73,7 +74,7 @@ func (s *Session) endNotifications() {
 // It gives no xid, since nothing waits for the standbys to have its own commit.
 func (s *Session) endNotificationsAfter() {
 	if w := s.w; w.signed == signedOn && (!w.commit.Failed() || w.commit.ByItself()) {
-		s.run(sqlSignOffAfter, epilogue)
+		s.run(sqlSignOffAfter, exchange.Epilogue)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -19,15 +21,15 @@ import (
 
 // claimSequences clears another session's values off the backend, before
 // statements that could see them.
-func (s *Session) claimSequences(stmts []effects.Statement, role role) {
+func (s *Session) claimSequences(stmts []effects.Statement, role exchange.Role) {
 	if b := s.backend; s.needsSequences(stmts) {
 		if b.seqUsed {
-			s.run(sqlDiscardSequences, role).reads = sequencesCleared
+			s.run(sqlDiscardSequences, role).reads = exchange.SequencesCleared
 		}
 		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
 		s.sequences.Moved()
 	} else if b.seqUsed && b.seqOwner != s && !s.w.comesFirstInTransaction(stmts) && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode }) {
-		s.run(sqlDiscardSequences, role).reads = sequencesCleared // the function may just have been made to draw
+		s.run(sqlDiscardSequences, role).reads = exchange.SequencesCleared // the function may just have been made to draw
 		b.seqOwner, b.seqUsed = nil, false
 	}
 }
@@ -78,8 +80,8 @@ func (w *work) standsAlone() bool {
 func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 	if w := s.w; len(s.sequences) > 0 && readsSequence(stmts) && w.comesFirstInTransaction(stmts) && !anyOf(stmts, effects.Opaque) {
 		text, _ := s.sequencesFor(stmts)
-		s.set(probe.SequenceSetting, &text, false, prelude)
-		s.send(syncMessage, prelude)
+		s.set(probe.SequenceSetting, &text, false, exchange.Prelude)
+		s.send(syncMessage, exchange.Prelude)
 		w.own |= lentForSession
 	}
 }
@@ -87,7 +89,7 @@ func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 // takeSequencesBack is part of the epilogue.
 func (s *Session) takeSequencesBack() {
 	if s.w.own.has(lentForSession) {
-		s.set(probe.SequenceSetting, nil, false, epilogue)
+		s.set(probe.SequenceSetting, nil, false, exchange.Epilogue)
 	}
 }
 
@@ -99,9 +101,9 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	}
 	text, doubted := s.sequencesFor(stmts)
 	w.own |= lentSequences
-	if s.set(probe.SequenceSetting, &text, true, support); doubted != "" && s.class.db.analyzer.RunsDo() {
-		s.set(probe.DoubtedSetting, &doubted, true, support)
-		s.run(sqlSettleDoubted, support)
+	if s.set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.analyzer.RunsDo() {
+		s.set(probe.DoubtedSetting, &doubted, true, exchange.Support)
+		s.run(sqlSettleDoubted, exchange.Support)
 	}
 }
 
@@ -134,11 +136,11 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 
 var sqlSettleDoubted = session.Own(probe.SettleDoubted)
 
-var errTrappedCurrval = explained(newError(codeNotRunnable, "currval and lastval cannot give this session's value within a function"),
+var errTrappedCurrval = failure.Explained(failure.New(failure.CodeNotRunnable, "currval and lastval cannot give this session's value within a function"),
 	"The statement did not run. The value was drawn on another server connection, and the function would trap that error and go on without it.",
 	"Pass the value as an argument, or call the function in the transaction that calls nextval.")
 
-var errSequenceLost = explained(newError(codeNotRunnable, "the session's value of this sequence was %s", session.Lost),
+var errSequenceLost = failure.Explained(failure.New(failure.CodeNotRunnable, "the session's value of this sequence was %s", session.Lost),
 	"It could not be read after the transaction that drew it, because of a failure, a lock on the sequence or a missing right to it.", "Use RETURNING.")
 
 // quotesLost reports whether an error is a rewritten call's refusal to take session.Lost for a number.
@@ -194,7 +196,7 @@ func (s *Session) mayAdvance(oids []uint32) {
 func (s *Session) noteParseDraws(stmts []effects.Statement) {
 	for i := range stmts {
 		if st := &stmts[i]; st.ParseDraws && s.w.status != wire.Failed {
-			s.claimSequences(stmts, support)
+			s.claimSequences(stmts, exchange.Support)
 			s.noteSequences(st)
 			s.noteDraws(st)
 		}
@@ -300,22 +302,22 @@ func (s *Session) readSequences() {
 	}
 	for i, oid := range slices.Backward(advanced) {
 		if i < len(advanced)-1 {
-			s.send(syncMessage, optional)
+			s.send(syncMessage, exchange.Optional)
 		}
 		if !s.w.open {
 			s.borrowRoleAgain()
 		}
-		read, reads, args := sqlCurrval, sequenceValue, [][]byte{binary.BigEndian.AppendUint32(nil, oid)}
+		read, reads, args := sqlCurrval, exchange.SequenceValue, [][]byte{binary.BigEndian.AppendUint32(nil, oid)}
 		if together {
-			read, reads = sqlCurrvalAndLastval, sequenceAndLastval
+			read, reads = sqlCurrvalAndLastval, exchange.SequenceAndLastval
 		} else if oid == session.Lastval {
 			read, args = sqlLastval, nil
 		}
-		e := s.run(read, optional, args...)
+		e := s.run(read, exchange.Optional, args...)
 		e.reads, e.oid = reads, oid
 	}
 	if s.w.open {
-		s.send(syncMessage, optional)
+		s.send(syncMessage, exchange.Optional)
 	}
 }
 
@@ -337,9 +339,9 @@ func (s *Session) missedSequence(oid uint32, code []byte) {
 		(w.flags&effects.Holds != 0 || w.flags&effects.SetsSequence != 0 && s.sequences.MayBeLast(w.delta.Advanced))
 	if kept, differs := w.values.Left(oid); differs {
 		w.delta.Capture(oid, kept)
-	} else if string(code) == codeInternal && oid != session.Lastval && !s.class.db.analyzer.HasSequence(oid) {
+	} else if string(code) == failure.CodeInternal && oid != session.Lastval && !s.class.db.analyzer.HasSequence(oid) {
 		w.delta.Capture(oid, session.Dropped) // or each later migration would ask for it again
-	} else if string(code) != codeNotRunnable || unsure {
+	} else if string(code) != failure.CodeNotRunnable || unsure {
 		w.delta.Capture(oid, session.Lost)
 	}
 }

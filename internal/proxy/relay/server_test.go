@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -96,7 +97,7 @@ func (s *server) flush() {
 
 // terminate is pg_terminate_backend. The replies that it has kept go out ahead of the FATAL.
 func (s *server) terminate() {
-	s.kept = errShutdown.Append(s.kept)
+	s.kept = failure.Shutdown.Append(s.kept)
 	s.flush()
 	s.dead = true
 }
@@ -121,7 +122,7 @@ func (s *server) step() bool {
 	case s.skipping:
 	case s.timedOut:
 		s.timedOut, s.skipping = false, true
-		s.fail(codeCanceled)
+		s.fail(failure.CodeCanceled)
 	case kind == wire.Flush:
 		s.flush()
 	case kind == wire.Query, kind == wire.FunctionCall:
@@ -216,7 +217,7 @@ func (s *server) end(commit bool) {
 		s.world.markers[s.token] = true
 		cutShort := s.token != "" && !s.async && s.world.random.Float64() < s.world.commitTrouble
 		if s.logCommit(cutShort); cutShort {
-			s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: codeWarning, Routine: "SyncRepWaitForLSN"})
+			s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: failure.CodeWarning, Routine: "SyncRepWaitForLSN"})
 		}
 		if len(s.rows) > 0 && s.world.random.Float64() < s.world.crashAtCommit {
 			s.world.crash()
@@ -265,7 +266,7 @@ func (s *server) execute(p bound) bool {
 	case verb == "COMMIT" && s.failsAtCommit():
 		return false
 	case verb == "COMMIT" && s.overruns(s.world.stalls):
-		return s.failWith(codeCanceled, overrun)
+		return s.failWith(failure.CodeCanceled, overrun)
 	case verb == "COMMIT", verb == "ROLLBACK":
 		s.timedOut = len(s.rows) > 0 && s.world.lateTimeouts
 		s.end(verb == "COMMIT" && s.status != wire.Failed)
@@ -279,7 +280,7 @@ func (s *server) execute(p bound) bool {
 		return s.failWith("22P02", session.Lost)
 	case text == readTenant && s.world.slowReads > 0:
 		s.world.slowReads--
-		return s.fail(codeCanceled)
+		return s.fail(failure.CodeCanceled)
 	case verb == "INSERT" && s.standby:
 		s.world.t.Errorf("a standby was sent %q", text)
 	case text == probe.LimitTime && s.world.ownTimeout:
@@ -297,10 +298,10 @@ func (s *server) execute(p bound) bool {
 	case text == probe.LiftLimit:
 		delete(s.local, "statement_timeout")
 	case verb == "INSERT" && s.overruns(s.world.overruns):
-		return s.failWith(codeCanceled, overrun)
+		return s.failWith(failure.CodeCanceled, overrun)
 	case verb == "INSERT" && s.world.ownTimeout:
 		s.world.timeouts++
-		return s.fail(codeCanceled)
+		return s.fail(failure.CodeCanceled)
 	case verb == "INSERT":
 		s.rows = append(s.rows, text)
 		s.world.noteWrite(text)
@@ -318,7 +319,7 @@ func (s *server) execute(p bound) bool {
 		s.changed[name] = value
 	case s.mark(p):
 		if len(p.args) > 0 && s.world.random.Float64() < s.world.commitTrouble {
-			return s.fail(codeCanceled) // as statement_timeout may
+			return s.fail(failure.CodeCanceled) // as statement_timeout may
 		}
 	case s.tell(text):
 		return text != tellByError
@@ -335,7 +336,7 @@ func (s *server) execute(p bound) bool {
 	case text == readTenant:
 		row(s.setting("app.tenant"))
 	case text == readWarns:
-		s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: codeWarning})
+		s.say(&pgproto3.NoticeResponse{Severity: "WARNING", Code: failure.CodeWarning})
 	case text == readClock:
 		row([]byte(s.world.now.String()))
 	case text == probe.Position && s.world.probesRefused:

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -100,11 +102,11 @@ func (s *Session) Start(link Link, who Identity) {
 	r.counters.Logins++
 	switch {
 	case s.hub == nil && r.Clients() > r.cfg.MaxClients:
-		s.end(newError(codeTooMany, "sorry, too many clients already"))
+		s.end(failure.New(failure.CodeTooMany, "sorry, too many clients already"))
 	case s.hub == nil && r.tight:
 		s.end(r.errNoMemory())
 	case s.startup.Len() > r.cfg.MaxSettings:
-		s.end(errLimit("the number of settings", r.cfg.MaxSettings))
+		s.end(failure.Limit("the number of settings", r.cfg.MaxSettings))
 	default:
 		s.activate()
 		s.wake()
@@ -162,9 +164,9 @@ func (s *Session) end(e *wire.Error) {
 		return
 	}
 	if s.partlyDone && !aimedAtSession(e.Code) {
-		s.client.Interrupt(s.report(errPartlyDone(e)))
+		s.client.Interrupt(s.report(failure.PartlyDone(e)))
 	}
-	if s.client.End(s.report(withSeverity(wire.SeverityFatal, e))) {
+	if s.client.End(s.report(failure.WithSeverity(wire.SeverityFatal, e))) {
 		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
 	}
 	s.close()
@@ -267,7 +269,7 @@ func (s *Session) peek() []byte {
 	rest := s.w.unread()
 	switch n := wire.Size(rest); {
 	case n < 0:
-		s.end(newError(codeProtocol, "invalid message length"))
+		s.end(failure.New(failure.CodeProtocol, "invalid message length"))
 	case n > s.r.cfg.MaxMessage:
 		return s.skipOversized(n, s.r.errOversized())
 	case n > 0 && n <= len(rest):
@@ -336,7 +338,7 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.Sync:
 		s.sync(msg)
 	default:
-		s.end(newError(codeProtocol, "invalid frontend message type %d", msg[0]))
+		s.end(failure.New(failure.CodeProtocol, "invalid frontend message type %d", msg[0]))
 	}
 }
 
@@ -348,7 +350,7 @@ func (s *Session) sync(msg []byte) {
 	case w.open && !w.block, w.wrapped(), w.joined > 0:
 		s.commit(nil)
 	case w.open && s.runsAhead(w.pos+len(msg)):
-		s.sendClose('S', noStatement, support)
+		s.sendClose('S', noStatement, exchange.Support)
 		s.runAhead()
 		w.pos += len(msg)
 	case w.open, w.pending > 0:

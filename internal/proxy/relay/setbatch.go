@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -17,27 +18,27 @@ const atOnce = 16
 // The statements for each number of settings.
 var sqlSetASCII, sqlSet, sqlGet, sqlGetEncoded = func() (setASCII, set, get, getEncoded [atOnce + 1]*session.Statement) {
 	for n := 1; n <= atOnce; n++ {
-		setASCII[n] = session.Own(probe.Set(n, true), append([]uint32{oidBool}, slices.Repeat([]uint32{oidText, oidText}, n)...)...)
-		set[n] = session.Own(probe.Set(n, false), append([]uint32{oidBool}, slices.Repeat([]uint32{oidBytea, oidBytea}, n)...)...)
-		get[n] = session.Own(probe.Get(n), slices.Repeat([]uint32{oidText}, n)...)
-		getEncoded[n] = session.Own(probe.GetEncoded(n), slices.Repeat([]uint32{oidBytea}, n)...)
+		setASCII[n] = session.Own(probe.Set(n, true), append([]uint32{exchange.OIDBool}, slices.Repeat([]uint32{exchange.OIDText, exchange.OIDText}, n)...)...)
+		set[n] = session.Own(probe.Set(n, false), append([]uint32{exchange.OIDBool}, slices.Repeat([]uint32{exchange.OIDBytea, exchange.OIDBytea}, n)...)...)
+		get[n] = session.Own(probe.Get(n), slices.Repeat([]uint32{exchange.OIDText}, n)...)
+		getEncoded[n] = session.Own(probe.GetEncoded(n), slices.Repeat([]uint32{exchange.OIDBytea}, n)...)
 	}
 	return setASCII, set, get, getEncoded
 }()
 
-var sqlCopyEncoded = session.Own(probe.CopyEncoded, oidBytea, oidBytea)
+var sqlCopyEncoded = session.Own(probe.CopyEncoded, exchange.OIDBytea, exchange.OIDBytea)
 
 // setBatch collects changes of settings for a backend. The relay has one, so
 // each must be sent before the next is begun.
 type setBatch struct {
 	s    *Session
-	role role
+	role exchange.Role
 	args [][]byte
 	text []byte // which args point into
 	sent int    // bytes of text that belong to earlier statements
 }
 
-func (s *Session) batch(local bool, role role) *setBatch {
+func (s *Session) batch(local bool, role exchange.Role) *setBatch {
 	b := &s.r.sets
 	b.s, b.role, b.text, b.sent = s, role, append(small(b.text), 0), 0
 	if local {
@@ -78,7 +79,7 @@ func (b *setBatch) send() {
 }
 
 // set changes one setting on the backend, or with nil resets it.
-func (s *Session) set(name string, value *string, local bool, role role) {
+func (s *Session) set(name string, value *string, local bool, role exchange.Role) {
 	b := s.batch(local, role)
 	b.add(name, value)
 	b.send()
@@ -90,14 +91,14 @@ func (s *Session) copySetting(to, from string) {
 	if !effects.IsASCII(to) || !effects.IsASCII(from) {
 		st = sqlCopyEncoded
 	}
-	s.run(st, support, []byte(to), []byte(from))
+	s.run(st, exchange.Support, []byte(to), []byte(from))
 }
 
 // nameSeparator joins the names of the settings that one statement reads.
 const nameSeparator = "\x00"
 
 // readValues asks the backend for the values of settings.
-func (s *Session) readValues(names []string, role role) {
+func (s *Session) readValues(names []string, role exchange.Role) {
 	for some := range slices.Chunk(names, atOnce) {
 		args := make([][]byte, len(some))
 		for i, name := range some {
@@ -108,7 +109,7 @@ func (s *Session) readValues(names []string, role role) {
 			st = sqlGetEncoded[len(some)]
 		}
 		e := s.run(st, role, args...)
-		e.reads, e.name = settingValue, joined
+		e.reads, e.name = exchange.SettingValue, joined
 	}
 }
 

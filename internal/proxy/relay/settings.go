@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -269,10 +271,10 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 		// Those stacked behind it count on the backend's settings staying as they are.
 		if len(stmts) > 0 && &stmts[0] != w.borrower {
 			if s.borrow(s.neededSettings(stmts, bind)); w.seat.limited() {
-				s.run(sqlLimitTime, support)
+				s.run(sqlLimitTime, exchange.Support)
 			}
 		}
-		s.claimSequences(stmts, support)
+		s.claimSequences(stmts, exchange.Support)
 		return
 	}
 	one := func(name string) {
@@ -280,10 +282,10 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 		switch have, held := b.settings.Get(name); {
 		case !has, held && have == value:
 		case !w.delta.Settled(name):
-			s.set(name, &value, false, support)
+			s.set(name, &value, false, exchange.Support)
 			w.delta.Append(session.Lent, name)
 		case !held && isCustom(name) && !w.delta.Has(session.Lent|session.Changed, name):
-			s.set(name, nil, true, support) // RESET ALL has left it empty, but the backend may not know it
+			s.set(name, nil, true, exchange.Support) // RESET ALL has left it empty, but the backend may not know it
 		}
 	}
 	s.lendBeneath(stmts, bind)
@@ -293,7 +295,7 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 		}
 		w.delta.Append(session.LentAll, "")
 	}
-	s.claimSequences(stmts, support)
+	s.claimSequences(stmts, exchange.Support)
 }
 
 // undoesStartup reports whether a statement resets a setting from the startup
@@ -325,24 +327,24 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 }
 
 // readSettings asks for the values of the settings that the client may have changed.
-func (s *Session) readSettings(role role) {
+func (s *Session) readSettings(role exchange.Role) {
 	names := s.r.names[:0]
 	for c := range s.w.delta.Each(session.Assigned) {
 		if !privileged(c.Name) {
 			names = append(names, c.Name)
 		}
 	}
-	if role == epilogue {
+	if role == exchange.Epilogue {
 		names = s.appendUnsure(names)
 	}
 	s.r.names = names
 	s.readValues(names, role)
 	s.readRoles(role)
-	if s.readSources(role); role == epilogue {
+	if s.readSources(role); role == exchange.Epilogue {
 		s.readUnnamed(role)
 	}
 	for c := range s.w.delta.Each(session.Assigned) {
-		if privileged(c.Name) && role == epilogue {
+		if privileged(c.Name) && role == exchange.Epilogue {
 			s.set("session_authorization", nil, true, role)
 			s.set("role", nil, true, role)
 			s.readPrivileged(c.Name)
@@ -379,7 +381,7 @@ func (s *Session) keepChanges(held *session.Settings) {
 		s.keepConstants(d.all, d.list)
 	}
 	if limit := s.r.cfg.MaxSettings; s.settings.Len() > limit && s.settings.Count() > limit {
-		s.doom = errLimit("the number of settings", limit)
+		s.doom = failure.Limit("the number of settings", limit)
 	}
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -27,10 +28,10 @@ func (s *Session) checkShadowed(stmts []effects.Statement) step {
 	return step{}
 }
 
-var errTemporaryNamesake = explained(newError(codeUnsupported, "a relation that may be temporary cannot have the name of this system view"),
+var errTemporaryNamesake = failure.Explained(failure.New(failure.CodeUnsupported, "a relation that may be temporary cannot have the name of this system view"),
 	"The statement did not run. The proxy answers for that view.", "Choose another name.")
 
 func errMayBeShadowed(view string) *wire.Error {
-	return explained(newError(codeUnsupported, `cannot tell which relation "%s" is`, view),
+	return failure.Explained(failure.New(failure.CodeUnsupported, `cannot tell which relation "%s" is`, view),
 		"The statement did not run. A user's relation has the system view's name, and the transaction has changed search_path.", "Give its schema.")
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -18,7 +20,7 @@ import (
 // signal then goes to that session's proxy, which alone knows what the session is doing. A client
 // could raise such a warning by itself, so the proxy goes by rights that it has read from the server.
 
-var sqlTargets = session.Own(probe.Targets, oidBytea, oidText)
+var sqlTargets = session.Own(probe.Targets, exchange.OIDBytea, exchange.OIDText)
 
 // targets is whom an attempt's statements can signal.
 type targets struct {
@@ -44,11 +46,11 @@ func (s *Session) lendTargets(c *control.Census, builtin bool) {
 		}
 	}
 	if !builtin {
-		s.run(sqlTargets, support, asJSON(c.Users), asJSON(entries)).reads = signalRights
+		s.run(sqlTargets, exchange.Support, asJSON(c.Users), asJSON(entries)).reads = exchange.SignalRights
 		return
 	}
 	entries[s.key.PID] = "own"
-	s.set(probe.TargetsSetting, new(string(asJSON(entries))), true, support)
+	s.set(probe.TargetsSetting, new(string(asJSON(entries))), true, exchange.Support)
 	*s.w.targets = targets{Census: c, rights: slices.Repeat([]byte{probe.MaySignal}, len(c.Users)), mayCancel: true, mayTerminate: true}
 }
 
@@ -73,7 +75,7 @@ var negativePID = regexp.MustCompile(`-(\d+)`)
 func (s *Session) askedForSignal(msg []byte) bool {
 	t := s.w.targets
 	match := negativePID.FindSubmatch(wire.Field(msg, 'M'))
-	if match == nil || string(wire.Field(msg, 'C')) != codeWarning {
+	if match == nil || string(wire.Field(msg, 'C')) != failure.CodeWarning {
 		return false
 	}
 	n, _ := strconv.ParseUint(string(match[1]), 10, 32) // one that is too large is nobody's
@@ -98,19 +100,19 @@ func (t *targets) refuses(signal control.Signal) *wire.Error {
 	if signal.Terminate {
 		action, allowed = "terminate process", t.mayTerminate
 	}
-	denied := newError(codeNoRights, "permission denied to %s", action)
+	denied := failure.New(failure.CodeNoRights, "permission denied to %s", action)
 	switch user, listed := t.UserOf[signal.PID]; {
 	case !listed:
-		return explained(newError(codeUnsupported, "PID %d is that of a server process which sessions share", signal.PID),
+		return failure.Explained(failure.New(failure.CodeUnsupported, "PID %d is that of a server process which sessions share", signal.PID),
 			"A signal for it could reach another client's statement.", "Use a session's PID, as pg_backend_pid() and pg_stat_activity give it.")
 	case user < 0:
-		return newError(codeUnsupported, "PID %d is that of more than one session", signal.PID)
+		return failure.New(failure.CodeUnsupported, "PID %d is that of more than one session", signal.PID)
 	case user >= len(t.rights) || !allowed:
 		return denied
 	case t.rights[user] == probe.NeedsSuperuser:
-		return explained(denied, "Only a superuser may signal a superuser's session.", "")
+		return failure.Explained(denied, "Only a superuser may signal a superuser's session.", "")
 	case t.rights[user] != probe.MaySignal:
-		return explained(denied, `It takes the privileges of the session's role, or of the role "pg_signal_backend".`, "")
+		return failure.Explained(denied, `It takes the privileges of the session's role, or of the role "pg_signal_backend".`, "")
 	}
 	return nil
 }
@@ -149,7 +151,7 @@ func (r *Relay) flushSignals() {
 				continue
 			}
 			if err != nil && !s.client.Torn() {
-				s.warn(withSeverity(wire.SeverityWarning, newError(codeWarning, "could not send a signal: %v", err)))
+				s.warn(failure.WithSeverity(wire.SeverityWarning, failure.New(failure.CodeWarning, "could not send a signal: %v", err)))
 			}
 			if s.w.wait == forReplies && s.w.pending == 0 {
 				s.wake()
@@ -214,18 +216,18 @@ func (s *Session) terminated() {
 	w, b := s.w, s.backend
 	alone := b != nil && !b.replica && len(b.users) == 1
 	acting := w != nil && (w.commit.Token != 0 || !w.commit.Covered() && (w.pending > 0 || w.commit.Ending()))
-	if s.doom = errShutdown; alone && (s.pin != 0 || w != nil && w.started) {
+	if s.doom = failure.Shutdown; alone && (s.pin != 0 || w != nil && w.started) {
 		b.tainted = true
 	}
 	switch {
 	case acting && alone && w.pending > 0:
-		b.lose(errShutdown)
+		b.lose(failure.Shutdown)
 	case acting:
 		s.r.Cancel(s.key)
 	case s.partlyDone:
-		s.fail(errShutdown)
+		s.fail(failure.Shutdown)
 	default:
-		s.end(errShutdown)
+		s.end(failure.Shutdown)
 	}
 }
 
@@ -233,7 +235,7 @@ func (s *Session) terminated() {
 // That statement is the last to have run, so nothing of its transaction has committed.
 func (s *Session) endedItself(cause *wire.Error) bool {
 	w := s.w
-	if w.targets == nil || !w.targets.itself || cause == nil || cause.Code != codeAdminShutdown || w.asked == 0 || w.commit.ByItself() {
+	if w.targets == nil || !w.targets.itself || cause == nil || cause.Code != failure.CodeAdminShutdown || w.asked == 0 || w.commit.ByItself() {
 		return false
 	}
 	if !w.out.Unproven() {

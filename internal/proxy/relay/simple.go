@@ -5,6 +5,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -32,7 +34,7 @@ func (c *script) unfinished() bool {
 	return c.active && !c.stopped && (c.query == nil || c.next < len(c.query.Statements))
 }
 
-var errSplitChanged = explained(because(replay.WorkerDied, newError(codeSerialization, "could not serialize access due to a change within the proxy")),
+var errSplitChanged = failure.Explained(failure.Because(replay.WorkerDied, failure.New(failure.CodeSerialization, "could not serialize access due to a change within the proxy")),
 	"The rest of the query did not run, since the proxy could no longer tell where its statements begin.", "Run the transaction again.")
 
 // keepPlace follows an analysis of the text. An analyzer cuts a text at its semicolons, or leaves it whole if its grammar
@@ -66,7 +68,7 @@ func (s *Session) startQuery(msg []byte) {
 	w.script = script{active: true, msg: msg}
 	w.pos += len(msg)
 	if body.String(); body.Short || len(body.Rest) > 0 {
-		w.script.malformed = errMalformed(&body)
+		w.script.malformed = failure.Malformed(&body)
 	}
 }
 
@@ -188,7 +190,7 @@ func (s *Session) runPiece() {
 		stmts = c.sets.remote
 	}
 	if c.next > 0 && readsDifferently(s.pieceText(c.next, end), s.told.Lexing, s.reported().Lexing) {
-		s.refuse(errLexingChanged)
+		s.refuse(failure.LexingChanged)
 		return
 	}
 	handled, done := s.cursorCommand(c.query, stmts, !last, nil, 0)
@@ -231,8 +233,8 @@ func (s *Session) runPiece() {
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.
-		s.run(sqlNothing, support)
-		s.send(syncMessage, support)
+		s.run(sqlNothing, exchange.Support)
+		s.send(syncMessage, exchange.Support)
 	}
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
@@ -253,7 +255,7 @@ func (s *Session) runPiece() {
 		// The commit follows at once, unless a replay must be verified first.
 	default:
 		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
-		s.checkSchema(optional)
+		s.checkSchema(exchange.Optional)
 		s.sendEpilogue()
 		s.endSegment()
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 	"holdfast/internal/tools/testkit/seeded"
@@ -130,7 +131,7 @@ func (a *application) answered(status byte, told verdicts) {
 	t, text := a.w.t, a.statement
 	a.statement = ""
 	switch a.problem {
-	case "", codeSerialization, codeOutcomeUnknown, codeNoPrimary, codeTooMany, codeCanceled, codeFailedBlock, "22012":
+	case "", failure.CodeSerialization, failure.CodeOutcomeUnknown, failure.CodeNoPrimary, failure.CodeTooMany, failure.CodeCanceled, failure.CodeFailedBlock, "22012":
 	default:
 		t.Fatalf("%q got %s", text, a.problem)
 	}
@@ -157,7 +158,7 @@ func (a *application) answered(status byte, told verdicts) {
 		t.Fatalf("status %c after %q (%s), with %q to come", status, text, a.problem, a.plan)
 	}
 	if status != wire.Idle {
-		a.refused = a.refused || slices.Contains([]string{codeSerialization, codeOutcomeUnknown, codeNoPrimary, codeTooMany}, a.problem)
+		a.refused = a.refused || slices.Contains([]string{failure.CodeSerialization, failure.CodeOutcomeUnknown, failure.CodeNoPrimary, failure.CodeTooMany}, a.problem)
 		if len(a.plan) == 0 {
 			a.plan = []string{"rollback"}
 		}
@@ -252,7 +253,7 @@ func TestPromisesHoldWhileCommitsSkipTheStandbys(t *testing.T) { simulate(t, tru
 
 // simulate calls eachTurn, if there is one, before the relay has its turn.
 func simulate(t *testing.T, async bool, eachTurn func([]*application)) {
-	wanted := []string{"rescued", "replayed late", "diverged", "stacked", "followed", "doubt committed", "doubt aborted", "told " + codeOutcomeUnknown, "told " + codeNoPrimary}
+	wanted := []string{"rescued", "replayed late", "diverged", "stacked", "followed", "doubt committed", "doubt aborted", "told " + failure.CodeOutcomeUnknown, "told " + failure.CodeNoPrimary}
 	if async {
 		wanted = append(wanted, "undone", "overran")
 	}
@@ -303,7 +304,7 @@ func simulate(t *testing.T, async bool, eachTurn func([]*application)) {
 		w.checkAtRest()
 		for row, verdict := range told {
 			seen["told "+cmp.Or(verdict, "success")]++
-			open := verdict == codeOutcomeUnknown || verdict == "left and closed"
+			open := verdict == failure.CodeOutcomeUnknown || verdict == "left and closed"
 			if n := w.rows[row]; n > 1 || !open && (n == 1) != (verdict == "") {
 				t.Errorf("%q was committed %d times, and its client was told %q", row, n, verdict)
 			}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
@@ -68,7 +70,7 @@ func (w *simulation) interrupt(pid uint32) {
 		if s.id.PID == pid && s.longEndsAt != 0 {
 			s.endLong()
 			s.next()
-			s.fail(codeCanceled)
+			s.fail(failure.CodeCanceled)
 			s.ready()
 		}
 	}

@@ -3,6 +3,8 @@ package relay
 import (
 	"fmt"
 	"testing"
+
+	"holdfast/internal/proxy/relay/failure"
 )
 
 func TestWhatOfARepeatableReadBlockOutlivesAFailover(t *testing.T) {
@@ -13,10 +15,10 @@ func TestWhatOfARepeatableReadBlockOutlivesAFailover(t *testing.T) {
 	}{
 		{[]string{begin, readCount}, "commit", ""},
 		{[]string{"begin", level, readCount}, "commit", ""},
-		{[]string{begin, readCount}, readCount, codeSerialization},
-		{[]string{begin, readCount}, insertRow, codeSerialization},
-		{[]string{begin, set, readCount}, "commit", codeSerialization},
-		{[]string{begin, insertRow}, "commit", codeSerialization},
+		{[]string{begin, readCount}, readCount, failure.CodeSerialization},
+		{[]string{begin, readCount}, insertRow, failure.CodeSerialization},
+		{[]string{begin, set, readCount}, "commit", failure.CodeSerialization},
+		{[]string{begin, insertRow}, "commit", failure.CodeSerialization},
 	} {
 		for _, sent := range []bool{false, true} {
 			w := newSimulation(t, 1, 2)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 )
 
 // stackable reports whether the request may share a backend. Its cost may have changed while it was queued.
@@ -51,8 +52,8 @@ func (b *Backend) takesRead(last *Session) bool {
 // are queued. Its answer bears the round trip, so the read is timed without it.
 // Otherwise a busy server would make every shape look slow, and stay busy for want of stacks.
 func (b *Backend) markStart(s *Session) {
-	if w := s.w; w.read && !w.shape.Quick() && b.queue.len() == 0 && b.Line.Waiting() > 0 {
-		b.sendAlone(syncMessage, expect{role: support})
+	if w := s.w; w.read && !w.shape.Quick() && b.queue.Len() == 0 && b.Line.Waiting() > 0 {
+		b.sendAlone(syncMessage, expect{role: exchange.Support})
 	}
 }
 
@@ -69,7 +70,7 @@ func (s *Session) observeCost() {
 func (r *Relay) unblockStacks() {
 	for i := 0; i < len(r.stacks); {
 		b := r.stacks[i]
-		if b.State == pool.Busy && b.queue.len() > 0 && len(b.users) > 0 {
+		if b.State == pool.Busy && b.queue.Len() > 0 && len(b.users) > 0 {
 			if !b.paused && !b.Blocked(r.now) {
 				i++
 				continue
@@ -82,7 +83,7 @@ func (r *Relay) unblockStacks() {
 
 // evict reruns elsewhere every read but the one that the backend is working on.
 func (b *Backend) evict() {
-	paused, running := b.paused, b.queue.front().s
+	paused, running := b.paused, b.queue.Front().s
 	for _, s := range snapshot(b.users) {
 		if s != running && s.backend == b && s.w.read && !s.skipsCheck() {
 			b.r.counters.Evicted++

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -132,10 +134,10 @@ func (s *Session) reviseLater(st *session.Statement) {
 
 // prepare has the backend parse a statement, replacing any under its alias. But a client's Parse must
 // not cost everybody the plan that the backend has made, so that is parsed beside it, as the unnamed one.
-func (s *Session) prepare(st *session.Statement, role role) {
+func (s *Session) prepare(st *session.Statement, role exchange.Role) {
 	b, name := s.backend, st.Alias
 	described := (name != "" || st.Shape != 0) && st.Parsed != nil && hasOwnResult(st.Query)
-	if p := b.statements[name]; role == client && described && p.standsFor(st) && p.shape != 0 {
+	if p := b.statements[name]; role == exchange.Client && described && p.standsFor(st) && p.shape != 0 {
 		name, st.Beside = "", true
 	}
 	if name == "" {
@@ -153,8 +155,8 @@ func (s *Session) prepare(st *session.Statement, role role) {
 		}
 	}
 	if s.parseAs(name, st, role); described {
-		e := s.send(s.r.named(wire.Describe, 'S', name), support)
-		e.reads, e.st, e.name = statementShape, st, name
+		e := s.send(s.r.named(wire.Describe, 'S', name), exchange.Support)
+		e.reads, e.st, e.name = exchange.StatementShape, st, name
 	}
 }
 
@@ -169,14 +171,14 @@ func startsWith(q *effects.Query, word string) bool {
 }
 
 // parseAs sends a Parse under the settings that the statement was first parsed under.
-func (s *Session) parseAs(name string, st *session.Statement, role role) {
+func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role) {
 	if st.Query != nil {
 		s.noteParseDraws(st.Query.Statements)
 	}
 	swapped := s.parseSettingsOf(st, role)
 	for _, name := range swapped {
-		s.run(sqlCopy, support, []byte(keptPrefix+name), []byte(name))
-		s.set(name, parsedUnder(st, name), true, support)
+		s.run(sqlCopy, exchange.Support, []byte(keptPrefix+name), []byte(name))
+		s.set(name, parsedUnder(st, name), true, exchange.Support)
 	}
 	var e *expect
 	if text := parsedText(st); st.SQL && text == nil {
@@ -189,7 +191,7 @@ func (s *Session) parseAs(name string, st *session.Statement, role role) {
 	}
 	e.st, e.name = st, name
 	for _, name := range swapped {
-		s.run(sqlCopy, support, []byte(name), []byte(keptPrefix+name))
+		s.run(sqlCopy, exchange.Support, []byte(name), []byte(keptPrefix+name))
 	}
 }
 
@@ -197,9 +199,9 @@ func (s *Session) parseAs(name string, st *session.Statement, role role) {
 const keptPrefix = session.ReservedPrefix + "kept_"
 
 // parseSettingsOf lists the settings that may differ from when st was first parsed.
-func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []string) {
+func (s *Session) parseSettingsOf(st *session.Statement, role exchange.Role) (names []string) {
 	w, now := s.w, s.reported()
-	if role == client || st.Parsed == nil || slices.Contains(w.toRevise, st) {
+	if role == exchange.Client || st.Parsed == nil || slices.Contains(w.toRevise, st) {
 		return nil
 	}
 	names = s.quietChanges(st)
@@ -216,10 +218,10 @@ func (s *Session) parseSettingsOf(st *session.Statement, role role) (names []str
 
 // makeRoom closes whatever the backend has under a name, and a statement
 // that it has not used lately if it has too many.
-func (s *Session) makeRoom(name string, role role) {
+func (s *Session) makeRoom(name string, role exchange.Role) {
 	b := s.backend
-	if role == client {
-		role = support
+	if role == exchange.Client {
+		role = exchange.Support
 	}
 	s.sendClose('S', name, role)
 	if b.statements[name] != nil || len(b.statements) < s.r.cfg.BackendStatements {
@@ -240,7 +242,7 @@ func (s *Session) makeRoom(name string, role role) {
 }
 
 // ensure prepares a statement unless the backend has it, and reports whether it had.
-func (s *Session) ensure(st *session.Statement, role role) bool {
+func (s *Session) ensure(st *session.Statement, role exchange.Role) bool {
 	b := s.backend
 	if st.Alias == "" && b.unnamed == st {
 		return true
@@ -348,9 +350,9 @@ func (s *Session) mirror(name string) {
 	if p := b.statements[name]; p != nil && !p.doubted && p.st == st {
 		return
 	}
-	s.makeRoom(name, support)
+	s.makeRoom(name, exchange.Support)
 	if delete(b.statements, name); st != nil {
-		s.parseAs(name, st, support)
+		s.parseAs(name, st, exchange.Support)
 		s.keepUnderOwnName(name, st)
 	}
 }
@@ -374,7 +376,7 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	target := s.statements.Get([]byte(st.Name))
 	switch {
 	case reserved([]byte(st.Name)):
-		s.refuse(errReserved(st.Name))
+		s.refuse(failure.Reserved(st.Name))
 		return false
 	case st.Kind == effects.Prepare && target == nil && !s.mayDefine():
 		return false
@@ -430,11 +432,11 @@ func (s *Session) definedBySQL(name string) {
 	} else {
 		st.Text, st.Source, st.Query = w.executing.Text, w.executing.Source, w.executing.Query
 	}
-	e := b.queue.at(b.queue.len() - 1)
+	e := b.queue.At(b.queue.Len() - 1)
 	e.st, e.name = st, name
 	s.statements.Put(name, st)
 	s.keepUnderOwnName(name, st)
-	e = s.send(s.r.named(wire.Describe, 'S', name), support) // for pg_prepared_statements
-	e.reads, e.st, e.name = statementShape, st, name
+	e = s.send(s.r.named(wire.Describe, 'S', name), exchange.Support) // for pg_prepared_statements
+	e.reads, e.st, e.name = exchange.StatementShape, st, name
 	s.noteParsing(st)
 }

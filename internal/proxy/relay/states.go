@@ -2,12 +2,15 @@ package relay
 
 import (
 	"errors"
-	"holdfast/internal/proxy/outbox"
-	"holdfast/internal/proxy/pool"
-	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/wire"
 	"slices"
 	"time"
+
+	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
 )
 
 const (
@@ -23,9 +26,9 @@ const (
 func (b *Backend) offer() {
 	switch {
 	case b.State != pool.Busy || len(b.users) > 0:
-	case b.tainted && b.queue.len() > 0:
+	case b.tainted && b.queue.Len() > 0:
 		b.desert()
-	case b.queue.len() > 0 || b.cancels > 0:
+	case b.queue.Len() > 0 || b.cancels > 0:
 	case b.tainted:
 		b.discard()
 	case b.status != 'I' || b.standby && !b.replica:
@@ -68,7 +71,7 @@ func (b *Backend) retire() {
 	b.parting = parting{b.r.now, b.mayHoldLocks()}
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
-	b.queue, b.seqOwner, b.statements = ring[expect]{}, nil, map[string]*prepared{}
+	b.queue, b.seqOwner, b.statements = ring.Queue[expect]{}, nil, map[string]*prepared{}
 	switch {
 	case b.life.awaited:
 		b.resume()
@@ -134,7 +137,7 @@ func (b *Backend) DialFailed(err error) {
 	b.Node.Rest(r.now + dialRetry)
 	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
 		b.Node.Bar(r.now + dialRetry)
-		if refusal.Code == codeTooMany {
+		if refusal.Code == failure.CodeTooMany {
 			r.askForRoom(c, refusal)
 		}
 		b.refused(refusal)
@@ -144,10 +147,10 @@ func (b *Backend) DialFailed(err error) {
 // pools is the relay's side of its backends.
 type pools struct {
 	sched     pool.Scheduler
-	backends  []*Backend   // all that count against the share
-	stacks    []*Backend   // that have had several users
-	diverted  ring[waiter] // reads that wait for the primary, and could use a replica
-	readUnset []string     // custom settings that sessions have read without making them
+	backends  []*Backend         // all that count against the share
+	stacks    []*Backend         // that have had several users
+	diverted  ring.Queue[waiter] // reads that wait for the primary, and could use a replica
+	readUnset []string           // custom settings that sessions have read without making them
 	lingering []lingering
 
 	pinned        int

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -99,9 +101,9 @@ func (s *Session) flushBackends() bool {
 		if b.State == pool.Idle && b.FreedAt != 0 && b.FreedAt <= w.flushFrom {
 			b.enter(pool.Busy)
 			b.FreedAt, b.Progress = 0, r.now // nobody has used it since
-			b.sendAlone(flushCounters, expect{role: client, reads: countersFlushed})
+			b.sendAlone(flushCounters, expect{role: exchange.Client, reads: exchange.CountersFlushed})
 		}
-		done = done && (b.queue.len() == 0 || b.queue.front().reads != countersFlushed)
+		done = done && (b.queue.Len() == 0 || b.queue.Front().reads != exchange.CountersFlushed)
 	}
 	return done || r.now-w.flushFrom > flushPatience
 }
@@ -144,7 +146,7 @@ func (s *Session) fetchTally(objects bool) {
 
 func (s *Session) lendTally(needs, hidden effects.Needs) {
 	if needs&standbysUse != 0 {
-		s.set(probe.TallySetting, new(cmp.Or(s.w.tally, "{}")), true, support)
+		s.set(probe.TallySetting, new(cmp.Or(s.w.tally, "{}")), true, exchange.Support)
 	}
 	// These cannot be met, and tools that poll them must go on working.
 	if hidden&(effects.ServerUse|effects.DatabaseUse) != 0 && s.standbysRead() {
@@ -164,7 +166,7 @@ func (s *Session) followCounters(stmts []effects.Statement) {
 		s.w.tallying = tallying{}
 	}
 	if needs&effects.ResetsUse != 0 && !s.class.db.analyzer.Builtin() && !s.wantsPrimaryStatistics() {
-		s.run(sqlResets, support).reads = countersReset
+		s.run(sqlResets, exchange.Support).reads = exchange.CountersReset
 		s.caughtUp()
 	}
 }
@@ -193,16 +195,16 @@ func (s *Session) resetStandbys(row *wire.Reader) {
 
 const readEachServer = "Connect to each server, or SET " + probe.StatisticsSetting + " = primary for that server's alone."
 
-var errHiddenCounters = explained(newError(codeUnsupported, "a view or function cannot be given the standbys' statistics"),
+var errHiddenCounters = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot be given the standbys' statistics"),
 	"It would count only the reads that the primary has served, and an index that is in use could look unused.",
 	"Name the statistics view in the statement itself. "+readEachServer)
 
-var warnPrimaryAlone = withSeverity(wire.SeverityWarning, explained(newError(codeWarning, "these statistics lack the reads that the standbys have served"), "", readEachServer))
+var warnPrimaryAlone = failure.WithSeverity(wire.SeverityWarning, failure.Explained(failure.New(failure.CodeWarning, "these statistics lack the reads that the standbys have served"), "", readEachServer))
 
 func errUntallied(node string, err error) *wire.Error {
-	return explained(newError(codeNotRunnable, "the statistics of standby %s cannot be read", node), err.Error(), "Try again. "+readEachServer)
+	return failure.Explained(failure.New(failure.CodeNotRunnable, "the statistics of standby %s cannot be read", node), err.Error(), "Try again. "+readEachServer)
 }
 
 func warnUntallied(node string) *wire.Error {
-	return withSeverity(wire.SeverityWarning, newError(codeWarning, "these statistics lack the reads of standby %s, which does not answer", node))
+	return failure.WithSeverity(wire.SeverityWarning, failure.New(failure.CodeWarning, "these statistics lack the reads of standby %s, which does not answer", node))
 }

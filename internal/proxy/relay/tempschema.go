@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -159,7 +161,7 @@ func (s *Session) dropTemporaries() {
 	if b == nil || s.pin != session.TemporaryObjects || s.w != nil && s.w.started || b.State != pool.Busy || b.private || b.tainted || b.settings.Has("temp_buffers") {
 		return
 	}
-	b.sendAlone(discardTemp, expect{role: support}) // what made them has left it to be scrubbed
+	b.sendAlone(discardTemp, expect{role: exchange.Support}) // what made them has left it to be scrubbed
 	s.setPin(0)
 }
 
@@ -185,6 +187,6 @@ func (s *Session) checkTemporarySchema(stmts []effects.Statement) step {
 	return step{}
 }
 
-var errTemporarySchema = explained(newError(codeNotRunnable, "cannot tell that the session has no temporary schema"),
+var errTemporarySchema = failure.Explained(failure.New(failure.CodeNotRunnable, "cannot tell that the session has no temporary schema"),
 	"The session is tied to a server connection on which another session has made one.",
 	"Ask in the first statement of a transaction.")

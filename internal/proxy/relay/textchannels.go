@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
 )
@@ -36,7 +37,7 @@ func (*mirror) soFar(s *Session) (listens, mirrored map[string]bool) {
 }
 
 // sendAhead comes before hidden text.
-func (m *mirror) sendAhead(s *Session, role role) {
+func (m *mirror) sendAhead(s *Session, role exchange.Role) {
 	if s.listening == nil {
 		return
 	}
@@ -53,7 +54,7 @@ func (m *mirror) sendAhead(s *Session, role role) {
 	}
 }
 
-func (*mirror) send(s *Session, listen bool, name string, role role) {
+func (*mirror) send(s *Session, listen bool, name string, role exchange.Role) {
 	command := "UNLISTEN"
 	if listen {
 		command = "LISTEN"
@@ -66,11 +67,11 @@ func (m *mirror) sendAtEnd(s *Session) {
 	if m.channels == nil {
 		return
 	}
-	s.run(sqlChannels, epilogue).reads = channelsAfterText
+	s.run(sqlChannels, exchange.Epilogue).reads = exchange.ChannelsAfterText
 	for _, name := range slices.Sorted(maps.Keys(m.channels)) {
-		m.send(s, false, name, epilogue)
+		m.send(s, false, name, exchange.Epilogue)
 	}
-	s.send(syncMessage, epilogue)
+	s.send(syncMessage, exchange.Epilogue)
 }
 
 // got takes the backend's channels. Only the first answer counts, as they are gone after that.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/seed"
 	"holdfast/internal/proxy/session"
@@ -20,13 +22,11 @@ import (
 // The sample has then drawn on the session's seed, which is given back before anything else runs.
 
 var (
-	sqlSow     = session.Own(probe.Sow, oidText)
+	sqlSow     = session.Own(probe.Sow, exchange.OIDText)
 	sqlSample  = session.Own(probe.Sample)
-	sqlDraw    = session.Own(probe.Draw, oidInt8)
+	sqlDraw    = session.Own(probe.Draw, exchange.OIDInt8)
 	sqlModules = session.Own(probe.Modules)
 )
-
-const oidInt8 = 20
 
 // textWatch is what an attempt knows of that.
 type textWatch struct {
@@ -61,20 +61,20 @@ func (t *textWatch) sendAhead(s *Session, stmts []effects.Statement, lasting boo
 	// A library that is not known may take any prefix, whenever it is first used.
 	unknown := slices.DeleteFunc(a.ModulesOf(effects.Setting{}), func(oid uint32) bool { return slices.Contains(b.modules, oid) })
 	lists := !unchecked && a.ListsSettings() && (len(unknown) > 0 || b.baseline.asOf != a.Version() || w.flags&effects.Schema != 0)
-	s.runAheadOf(stmts, func(role role) {
+	s.runAheadOf(stmts, func(role exchange.Role) {
 		if lists {
 			s.loadModules(unknown, role)
-			s.run(sqlModules, role).reads = modulesBeforeText
+			s.run(sqlModules, role).reads = exchange.ModulesBeforeText
 		}
 		if !t.sown {
 			next := b.baseline.seeds.Next()
 			t.offered, t.generator = true, seed.Sown(next)
-			sow(s, next, role).reads = seedSown
+			sow(s, next, role).reads = exchange.SeedSown
 		}
 	})
 }
 
-func sow(s *Session, value float64, role role) *expect {
+func sow(s *Session, value float64, role exchange.Role) *expect {
 	return s.run(sqlSow, role, strconv.AppendFloat(nil, value, 'g', -1, 64))
 }
 
@@ -85,14 +85,14 @@ func (t *textWatch) noteRun(st *effects.Statement, hidden bool) {
 }
 
 // ask sends the questions, if they are owed, and reports whether it has. Nothing of the client's may follow until they are answered.
-func (t *textWatch) ask(s *Session, role role, ending bool) bool {
+func (t *textWatch) ask(s *Session, role exchange.Role, ending bool) bool {
 	switch w := s.w; {
 	case !t.owed && (!ending || !t.lasting), s.pin == session.Unnamed, w.opaque:
 	case !t.offered, w.flags&effects.Opaque != 0, !s.class.db.analyzer.ListsSettings():
 		w.opaque = true
 	default:
-		s.run(sqlModules, role).reads = modulesAfterText
-		s.run(sqlSample, role).reads = seedSampled
+		s.run(sqlModules, role).reads = exchange.ModulesAfterText
+		s.run(sqlSample, role).reads = exchange.SeedSampled
 		return true
 	}
 	return false
@@ -100,14 +100,14 @@ func (t *textWatch) ask(s *Session, role role, ending bool) bool {
 
 // sendAtEnd is part of the epilogue.
 func (t *textWatch) sendAtEnd(s *Session) {
-	t.ask(s, epilogue, true)
-	t.giveBack(s, epilogue)
+	t.ask(s, exchange.Epilogue, true)
+	t.giveBack(s, exchange.Epilogue)
 }
 
-func (t *textWatch) giveBack(s *Session, role role) {
+func (t *textWatch) giveBack(s *Session, role exchange.Role) {
 	if o := t.restore; o != nil {
 		sow(s, o.Seed, role)
-		s.run(sqlDraw, role, binary.BigEndian.AppendUint64(nil, uint64(o.Draws))).reads = seedRestored
+		s.run(sqlDraw, role, binary.BigEndian.AppendUint64(nil, uint64(o.Draws))).reads = exchange.SeedRestored
 	}
 }
 
@@ -118,24 +118,24 @@ func (t *textWatch) restored(s *Session) bool {
 		return true
 	}
 	if w.pending == 0 {
-		t.giveBack(s, support)
+		t.giveBack(s, exchange.Support)
 	}
 	return s.caughtUp()
 }
 
 // read takes a row that answers any of that.
-func (t *textWatch) read(s *Session, answer reading, row *wire.Reader) {
+func (t *textWatch) read(s *Session, answer exchange.Reading, row *wire.Reader) {
 	w, base, a := s.w, &s.backend.baseline, s.class.db.analyzer
 	switch answer {
-	case seedSown:
+	case exchange.SeedSown:
 		t.sown = true
-	case seedRestored:
+	case exchange.SeedRestored:
 		t.restore = nil
-	case seedSampled:
+	case exchange.SeedSampled:
 		t.gotSample(s, row)
-	case modulesBeforeText:
+	case exchange.ModulesBeforeText:
 		base.prefixes, base.asOf = strings.Fields(string(row.Value())), a.Version()
-	case modulesAfterText:
+	case exchange.ModulesAfterText:
 		for prefix := range strings.FieldsSeq(string(row.Value())) {
 			w.opaque = w.opaque || t.sown && !t.installs && !slices.Contains(base.prefixes, prefix) && !a.Installs(prefix)
 		}
@@ -161,7 +161,7 @@ func (t *textWatch) gotSample(s *Session, row *wire.Reader) {
 			w.epilogue = notSent
 		}
 	case seed.Spoilt:
-		s.doom = errStateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
+		s.doom = failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
 	}
 	w.opaque = true
 }

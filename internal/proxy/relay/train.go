@@ -1,5 +1,7 @@
 package relay
 
+import "holdfast/internal/proxy/relay/exchange"
+
 // A client may send many short reads at once, each with its Sync. Those that have come by the time that the
 // first is routed go to a replica as one attempt, a *train*, with one proof and one check. The client has none
 // of their replies until all are in. So a train that meets an error, a slow read or a large result is thrown
@@ -23,7 +25,7 @@ func (s *Session) joinNext(sync []byte) bool {
 	if w.joined == w.joinable || !w.replica || w.erred || w.borrower != nil || w.delta.Len() > 0 {
 		return false
 	}
-	s.send(syncMessage, support)
+	s.send(syncMessage, exchange.Support)
 	s.runAhead()
 	s.r.watchStack(s.backend)
 	s.r.counters.Stacked++

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 	"holdfast/internal/tools/testkit/seeded"
@@ -30,7 +31,7 @@ func (p *pipeliner) take(w *simulation, mayBeCancelled bool) {
 				w.t.Fatalf("a read showed %d commits, and not %d to %d", n, least, w.safe)
 			}
 			p.seen = control.LSN(n)
-		case msg[0] == wire.ErrorResponse && (!mayBeCancelled || string(wire.Field(msg, 'C')) != codeCanceled):
+		case msg[0] == wire.ErrorResponse && (!mayBeCancelled || string(wire.Field(msg, 'C')) != failure.CodeCanceled):
 			w.t.Fatalf("a read got %q", msg)
 		case msg[0] == wire.ErrorResponse, msg[0] == wire.CommandComplete, msg[0] == wire.ParseComplete && p.prepares:
 			p.answered = true

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -14,7 +15,7 @@ import (
 
 const eventTriggers = "event_triggers"
 
-var errTooManyLogins = explained(newError(codeTooMany, "too many sessions hold a server connection of their own"),
+var errTooManyLogins = failure.Explained(failure.New(failure.CodeTooMany, "too many sessions hold a server connection of their own"),
 	"The database has a login trigger, so each of its sessions ties one up.", "Raise the connection budget, or drop the trigger.")
 
 // takePrivateClass gives a session that is logging in a class of its own, whose

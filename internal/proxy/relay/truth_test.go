@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -89,7 +90,7 @@ func TestAStatementIsDroppedUnderASavepointInALostBlock(t *testing.T) {
 			w.failOver()
 		}
 		w.want("the driver's own Query", c.exchange(), "CCCZ")
-		w.want("the COMMIT", c.query("commit"), codeSerialization)
+		w.want("the COMMIT", c.query("commit"), failure.CodeSerialization)
 		w.want("the second Parse", c.exchange(parse), "1Z")
 	}
 }
@@ -99,8 +100,8 @@ func TestALostBlockIsNotChainedInSilence(t *testing.T) {
 	c := w.newClient()
 	w.want("the block", c.query("begin isolation level serializable")+c.query(insertRow), "")
 	w.failOver()
-	w.want("the first chain", c.query("rollback and chain"), codeSerialization)
-	w.want("the second", c.query("rollback and chain"), codeSerialization)
+	w.want("the first chain", c.query("rollback and chain"), failure.CodeSerialization)
+	w.want("the second", c.query("rollback and chain"), failure.CodeSerialization)
 	w.want("a plain ROLLBACK", c.query("rollback"), "")
 }
 
@@ -122,7 +123,7 @@ func TestAChainWhoseLevelIsLostIsAnError(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.doomed()
 	c.commitUnheard("commit and chain")
-	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 }
 
 func TestASessionSeesACommitThatItWasToldOfBy08007(t *testing.T) {
@@ -134,7 +135,7 @@ func TestASessionSeesACommitThatItWasToldOfBy08007(t *testing.T) {
 	w.standbyDelay = never
 	w.flushed++ // which stands for its commit
 	c.commitUnheard(insertRow)
-	w.want("the answer", c.answer(), codeOutcomeUnknown)
+	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	l := readLoad{simulation: w}
 	r := &reader{session: c.s, link: c.link}
 	w.safe = w.flushed
@@ -176,7 +177,7 @@ func TestACancelledWriteIsNotStartedAfresh(t *testing.T) {
 				w.relay.Cancel(c.s.key)
 				w.promote()
 				w.wait(time.Second)
-				if code := c.answer(); code != codeCanceled || len(w.rows) > 0 {
+				if code := c.answer(); code != failure.CodeCanceled || len(w.rows) > 0 {
 					t.Errorf("in a block: %v, sent after %v, cancelled after %v: got %q, with %v", block, sentAfter, cancelledAfter, code, w.rows)
 				}
 			}
@@ -192,7 +193,7 @@ func TestAWriteThatIsCancelledAtTheGateIsNotSent(t *testing.T) {
 	w.want("the answer without a lease", c.query(lockRow), noAnswer)
 	w.relay.Cancel(c.s.key)
 	w.wait(2 * time.Second)
-	w.want("the answer", c.answer(), codeCanceled)
+	w.want("the answer", c.answer(), failure.CodeCanceled)
 }
 
 func TestKillStopsAWriteThatIsRunning(t *testing.T) {
@@ -273,14 +274,14 @@ func TestARequestThatCrashesItsServersIsNotTriedOnAThird(t *testing.T) {
 		w.promote()
 		w.wait(time.Second)
 	}
-	w.want("the answer", c.answer(), codeSerialization)
+	w.want("the answer", c.answer(), failure.CodeSerialization)
 }
 
 func TestACommitsNoticesAreBounded(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.doomed()
 	c.s.Receive(simpleQuery("commit"))
-	notice := withSeverity(wire.SeverityWarning, newError(codeWarning, "%s", strings.Repeat("x", 1<<20))).Append(nil)
+	notice := failure.WithSeverity(wire.SeverityWarning, failure.New(failure.CodeWarning, "%s", strings.Repeat("x", 1<<20))).Append(nil)
 	for range 20 {
 		c.s.backend.Receive(notice)
 	}
@@ -295,7 +296,7 @@ func TestAClientThatWaitsForTheProxyIsNotEndedAsIdle(t *testing.T) {
 	w.want("the answer without a lease", c.query(lockRow), noAnswer)
 	c.s.backend.Receive(errIdleInBlock.Append(nil))
 	w.wait(time.Second)
-	w.want("the answer", c.answer(), codeSerialization)
+	w.want("the answer", c.answer(), failure.CodeSerialization)
 }
 
 func TestALargeResultComesFromThePrimary(t *testing.T) {

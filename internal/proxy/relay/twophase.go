@@ -3,6 +3,7 @@ package relay
 import (
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -14,7 +15,7 @@ func (w *work) forPrepared(e *wire.Error) *wire.Error {
 	if w.query == nil || w.block || !lacksServer(e) || !finishesPrepared(w.query) {
 		return e
 	}
-	return explained(because(replay.NoVerdict, newError(codeOutcomeUnknown, "the prepared transaction is not resolved: %s", e.Message)),
+	return failure.Explained(failure.Because(replay.NoVerdict, failure.New(failure.CodeOutcomeUnknown, "the prepared transaction is not resolved: %s", e.Message)),
 		"The statement did not run, so the transaction is as it was.", "Send the statement again.")
 }
 
@@ -29,5 +30,5 @@ func finishesPrepared(q *effects.Query) bool {
 
 // lacksServer reports whether an error says that a request took no effect, and only for want of a server.
 func lacksServer(e *wire.Error) bool {
-	return e.Severity != wire.SeverityFatal && (e.Code == codeNoPrimary || e.Code == codeTooMany || e.Code == codeSerialization)
+	return e.Severity != wire.SeverityFatal && (e.Code == failure.CodeNoPrimary || e.Code == failure.CodeTooMany || e.Code == failure.CodeSerialization)
 }

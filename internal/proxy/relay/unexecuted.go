@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -72,5 +73,5 @@ func (s *Session) typesKeepSettings(st *session.Statement, stmts []effects.State
 	return true
 }
 
-var errTypeSets = explained(newError(codeUnsupported, "the check of a parameter's type may change the session"),
+var errTypeSets = failure.Explained(failure.New(failure.CodeUnsupported, "the check of a parameter's type may change the session"),
 	"The statement did not run. Only its Parse message names that type.", "Cast the parameter to it in the statement.")

@@ -28,7 +28,7 @@ type parting struct {
 }
 
 func (b *Backend) mayHoldLocks() bool {
-	return b.status != wire.Idle || b.queue.len() > 0 || b.tainted || len(b.users) > 0
+	return b.status != wire.Idle || b.queue.Len() > 0 || b.tainted || len(b.users) > 0
 }
 
 // noteUnfenced follows the end of a connection.
@@ -38,7 +38,7 @@ func (b *Backend) noteUnfenced() {
 		broken = b.parting.locked && r.now-b.parting.at > fenceDelay
 	}
 	if broken && !b.replica && b.id.PID != 0 {
-		*r.unfenced.push() = unfenced{b.id, r.now + fenceDelay}
+		*r.unfenced.Push() = unfenced{b.id, r.now + fenceDelay}
 	}
 }
 
@@ -46,8 +46,8 @@ func (b *Backend) noteUnfenced() {
 func (r *Relay) fenceLeftovers() {
 	r.terminateStrays()
 	r.fenceStrays()
-	for r.serving() && r.unfenced.len() > 0 && r.unfenced.front().due <= r.now {
-		if left := r.unfenced.pop(); left.id.Node == r.view.Primary { // of whatever epoch
+	for r.serving() && r.unfenced.Len() > 0 && r.unfenced.Front().due <= r.now {
+		if left := r.unfenced.Pop(); left.id.Node == r.view.Primary { // of whatever epoch
 			r.world.Resolve(control.Doubt{Backend: left.id}, r.cfg.Hold, func(control.Verdict, error) {})
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Relay) fenceStrays() {
 		s.asked = true
 		r.world.Resolve(control.Doubt{Backend: s.id}, r.longWait(), func(_ control.Verdict, err error) {
 			if r.now = r.world.Now(); err != nil {
-				*r.unfenced.push() = unfenced{s.id, r.now}
+				*r.unfenced.Push() = unfenced{s.id, r.now}
 			}
 			r.forgetStray(s)
 			r.openGate()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 )
 
@@ -56,7 +57,7 @@ func TestAStatementThatCommitsByItselfIsStoppedBeforeItsClientCanLook(t *testing
 		w.wait(agentDown)
 		w.view.Epoch, w.down = w.view.Epoch+1, false
 		w.relay.SetView(w.view)
-		w.want("the statement", c.answer(), codeOutcomeUnknown)
+		w.want("the statement", c.answer(), failure.CodeOutcomeUnknown)
 		c.link.watch = func([]byte) {
 			if !slices.Contains(watcher.fenced, pid) {
 				t.Errorf("after %v without an agent, the client is served before the backend is fenced", agentDown)

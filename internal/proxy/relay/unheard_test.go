@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -18,7 +19,7 @@ func TestAQueryDoesNotGetTheErrorOfAParseThatCameWithItsDescribe(t *testing.T) {
 	c := w.doomed()
 	w.failOver()
 	c.s.Receive(encode(&pgproto3.Parse{Query: readTenant}, &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Sync{}))
-	w.want("the Parse", c.answer(), codeSerialization)
+	w.want("the Parse", c.answer(), failure.CodeSerialization)
 	w.want("the next block", c.query("rollback")+c.query("begin")+c.query(insertRow), "")
 }
 
@@ -30,7 +31,7 @@ func TestSavepointsLeaveALostBlocksErrorForTheApplication(t *testing.T) {
 	w.want("psqlODBC's pair", c.exchange(simpleQuery("release x;savepoint x")), "CCZ")
 	w.want("psycopg's rollback", c.exchange(simpleQuery("rollback to x")), "CZ")
 	w.want("the same in a pipeline", c.exchange(runs("rollback to x")), "12CZ")
-	w.want("the COMMIT", c.query("commit"), codeSerialization)
+	w.want("the COMMIT", c.query("commit"), failure.CodeSerialization)
 }
 
 func TestALostBlockLooksOpenAfterADriversLookup(t *testing.T) {
@@ -41,7 +42,7 @@ func TestALostBlockLooksOpenAfterADriversLookup(t *testing.T) {
 		text   string
 		status byte
 	}{{"select attnotnull from pg_catalog.pg_attribute", wire.InBlock}, {insertRow, wire.Failed}} {
-		w.want(step.text, c.query(step.text), codeSerialization)
+		w.want(step.text, c.query(step.text), failure.CodeSerialization)
 		w.want("the status", string(c.s.w.reportedStatus()), string(step.status))
 	}
 }
@@ -52,7 +53,7 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 		failing           []byte
 		opens, next, want string
 	}{
-		"the driver goes on":           {prepares, "begin", insertRow, codeSerialization},
+		"the driver goes on":           {prepares, "begin", insertRow, failure.CodeSerialization},
 		"the application starts again": {prepares, "begin", readTenant, ""},
 		"it runs the statement alone":  {prepares, "", insertRow, ""},
 		"it runs another alone":        {prepares, "", lockRow, ""},
@@ -67,7 +68,7 @@ func TestAStatementWhosePreparationTookTheErrorGetsItAgain(t *testing.T) {
 			if c.s.Receive(test.failing); sentFirst {
 				w.failOver()
 			}
-			w.want(name, c.answer(), codeSerialization)
+			w.want(name, c.answer(), failure.CodeSerialization)
 			w.want(name, c.query("rollback")+c.query(test.opens), "")
 			c.s.Receive(runs(test.next))
 			w.want(name, c.answer(), test.want)
@@ -81,9 +82,9 @@ func TestAQueryInPlaceOfThePreparedStatementGetsTheErrorAgain(t *testing.T) {
 	c := w.doomed()
 	w.failOver()
 	c.s.Receive(encode(&pgproto3.Parse{Query: readTenant}, &pgproto3.Sync{}))
-	w.want("the Parse", c.answer(), codeSerialization)
+	w.want("the Parse", c.answer(), failure.CodeSerialization)
 	w.want("the driver's ROLLBACK", c.query("rollback"), "")
-	w.want("the Query", c.query("begin;"+insertRow), codeSerialization)
+	w.want("the Query", c.query("begin;"+insertRow), failure.CodeSerialization)
 }
 
 func TestALostBlockKeepsItsSavepoints(t *testing.T) {
@@ -123,7 +124,7 @@ func TestALookupDoesNotReopenABlockWhoseErrorHasBeenHeard(t *testing.T) {
 	c := w.doomed()
 	w.failOver()
 	for _, text := range []string{insertRow, "select attnotnull from pg_catalog.pg_attribute", "savepoint a"} {
-		w.want(text, c.query(text), codeSerialization)
+		w.want(text, c.query(text), failure.CodeSerialization)
 	}
 }
 
@@ -136,7 +137,7 @@ func TestASavepointUnderWayLeavesTheErrorAlsoOnceTheJournalIsDropped(t *testing.
 	c.s.Receive(simpleQuery("release x;savepoint x"))
 	w.failOver()
 	w.want("psqlODBC's pair", c.exchange(), "CCZ")
-	w.want("the COMMIT", c.query("commit"), codeSerialization)
+	w.want("the COMMIT", c.query("commit"), failure.CodeSerialization)
 }
 
 func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) {
@@ -146,10 +147,10 @@ func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) 
 		then     []string
 		want     string // for the last
 	}{
-		{"insert into t values ($1)", []string{twoWrites}, codeSerialization},
-		{readTenant, []string{readTenant, readCount, insertRow}, codeSerialization},
+		{"insert into t values ($1)", []string{twoWrites}, failure.CodeSerialization},
+		{readTenant, []string{readTenant, readCount, insertRow}, failure.CodeSerialization},
 		{readTenant, []string{readTenant, "begin", insertRow}, ""},
-		{readTenant, []string{readTenant, "commit"}, codeSerialization},
+		{readTenant, []string{readTenant, "commit"}, failure.CodeSerialization},
 		{readTenant, []string{insertRow}, ""},
 	} {
 		w := newSimulation(t, 1, 2)
@@ -157,7 +158,7 @@ func TestADriverThatGoesOnInAutocommitGetsTheErrorAtItsFirstWrite(t *testing.T) 
 		c.knows(test.prepared, twoWrites)
 		w.failOver()
 		c.s.Receive(encode(&pgproto3.Parse{Query: test.prepared}, &pgproto3.Sync{}))
-		w.want("the Parse, and the driver's ROLLBACK", c.answer()+c.query("rollback"), codeSerialization)
+		w.want("the Parse, and the driver's ROLLBACK", c.answer()+c.query("rollback"), failure.CodeSerialization)
 		c = c.moved()
 		last := len(test.then) - 1
 		for _, text := range test.then[:last] {
@@ -188,7 +189,7 @@ func TestACloseLeavesALostBlocksErrorForTheApplication(t *testing.T) {
 				w.failOver()
 			}
 			w.want("the Close", c.exchange(), "33Z")
-			w.want("the COMMIT", c.query("commit"), codeSerialization)
+			w.want("the COMMIT", c.query("commit"), failure.CodeSerialization)
 			w.want("whether the statement is gone", c.s.statements.Get([]byte("a")) == nil, kind == 'S')
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -16,7 +18,7 @@ import (
 // the value session.Untouched for that statement, if nothing could see that. Where this proves nothing either, whether the
 // session has made the name is unknown. It stays so until the session gives it a value, and a read that could tell is refused.
 
-var sqlSwap = session.Own(probe.Swap, oidText, oidText, oidText)
+var sqlSwap = session.Own(probe.Swap, exchange.OIDText, exchange.OIDText, exchange.OIDText)
 
 // doubts is the settings that an attempt's last statements may have been the first to make, and that are yet to be read.
 type doubts struct {
@@ -130,7 +132,7 @@ func (s *Session) noteFirstSets(stmts []effects.Statement, bind []byte) {
 			k.fresh = append(k.fresh, name)
 		case s.mayMark(name, stmts):
 			k.marked, k.undone = append(k.marked, name), k.undone || st.Undoes || unknown
-			s.run(sqlSwap, support, []byte(name), []byte{}, []byte(session.Untouched))
+			s.run(sqlSwap, exchange.Support, []byte(name), []byte{}, []byte(session.Untouched))
 		default:
 			k.others = append(k.others, name)
 		}
@@ -179,10 +181,10 @@ func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
 		k.others = append(k.others, name)
 	}
 	if k.asked = len(k.marked)+len(k.others) > 0; k.asked {
-		s.readValues(slices.Concat(k.marked, k.others), support)
+		s.readValues(slices.Concat(k.marked, k.others), exchange.Support)
 	}
 	for _, name := range k.marked {
-		s.run(sqlSwap, support, []byte(name), []byte(session.Untouched), []byte{})
+		s.run(sqlSwap, exchange.Support, []byte(name), []byte(session.Untouched), []byte{})
 	}
 }
 
@@ -219,10 +221,10 @@ func (s *Session) knowsWhatItMade() bool {
 		return false
 	}
 	if (k.fresh != nil || k.unnamedUnread) && !s.w.erred {
-		s.readValues(k.fresh, support)
-		s.readUnnamed(support)
+		s.readValues(k.fresh, exchange.Support)
+		s.readUnnamed(exchange.Support)
 		s.askWhatTextHolds()
-		s.w.holdings.text.watch.ask(s, support, true)
+		s.w.holdings.text.watch.ask(s, exchange.Support, true)
 		s.flush()
 	}
 	k.fresh, k.unnamedUnread = nil, false
@@ -259,7 +261,7 @@ func (s *Session) refusalOfUnknown(names []string) *wire.Error {
 		s.r.noteReadUnset(name)
 		s.class.names.noteMissed(name, s.r.now)
 	}
-	return explained(newError(codeNotRunnable, `cannot tell whether the setting "%s" is unset or empty`, names[0]),
+	return failure.Explained(failure.New(failure.CodeNotRunnable, `cannot tell whether the setting "%s" is unset or empty`, names[0]),
 		"An earlier statement may or may not have set it, on a server connection that had it from another session.",
 		"SET or RESET it, or connect again. A read within nullif(..., '') is not affected.")
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -90,7 +92,7 @@ func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
 	case w.seat != alone || w.joined > 0:
 		return step{kind: restartUnstacked}
 	case unread != nil:
-		s.runAheadOf(stmts, func(role role) { s.readValues(namesOf(values), role) })
+		s.runAheadOf(stmts, func(role exchange.Role) { s.readValues(namesOf(values), role) })
 		return waitUntil(forReplies)
 	}
 	var emptied []string
@@ -135,15 +137,15 @@ func (s *Session) beginsBySetting(stmts []effects.Statement, i int, bind []byte,
 	}
 }
 
-var errMadeByAnother = explained(because(replay.BackendUnfit, newError(codeSerialization, "cannot tell whether a setting is unset or empty")),
+var errMadeByAnother = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "cannot tell whether a setting is unset or empty")),
 	"Another session has run dynamic SQL or C code that can make any setting, on the server connection to which the transaction is tied.", "Run the transaction again, or connect again.")
 
 func errMadeUnseen(name string) *wire.Error {
 	const ran = "The session has run code that can make any setting, such as dynamic SQL or a C trigger"
 	if name == "" {
-		return explained(newError(codeNotRunnable, "cannot tell whether an earlier statement has made a setting whose name is computed"),
+		return failure.Explained(failure.New(failure.CodeNotRunnable, "cannot tell whether an earlier statement has made a setting whose name is computed"),
 			ran+".", "Give the name as a constant or a bound value, or connect again.")
 	}
-	return explained(newError(codeNotRunnable, `cannot tell whether an earlier statement has made the setting "%s"`, name),
+	return failure.Explained(failure.New(failure.CodeNotRunnable, `cannot tell whether an earlier statement has made the setting "%s"`, name),
 		ran+", before anything was known to read that setting.", "SET or RESET it, or connect again.")
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -25,7 +26,7 @@ const (
 	anySettings
 )
 
-var sqlAssigned = session.Own(probe.Assigned, oidText)
+var sqlAssigned = session.Own(probe.Assigned, exchange.OIDText)
 
 // askedSince begins the entry of Session.unknown that lists, between spaces, what has been asked for since its first such statement.
 const askedSince = "?" + followed
@@ -210,7 +211,7 @@ func (db *database) noteUsedName(name string) {
 }
 
 // readUnnamed asks, if the attempt has run such a statement.
-func (s *Session) readUnnamed(role role) {
+func (s *Session) readUnnamed(role exchange.Role) {
 	w, db := s.w, s.class.db
 	if w.doubts.unnamed == noSettings || s.pin == session.Unnamed || !s.listsSettings(role) {
 		return
@@ -230,21 +231,21 @@ func (s *Session) readUnnamed(role role) {
 		w.doubts.newList = askedSince + list
 		s.unknown = append(s.unknown, w.doubts.newList)
 	}
-	s.run(sqlAssigned, role, []byte(strings.TrimSpace(list+" "+strings.Join(identity[:], " ")))).reads = assignedSettings
+	s.run(sqlAssigned, role, []byte(strings.TrimSpace(list+" "+strings.Join(identity[:], " ")))).reads = exchange.AssignedSettings
 }
 
 // gotUnnamed takes the answer. Before the commit a value may be a local one, and only shows that there is something to lose.
-func (s *Session) gotUnnamed(role role, list []byte) {
+func (s *Session) gotUnnamed(role exchange.Role, list []byte) {
 	d, k, b, listed := &s.w.delta, &s.w.doubts, s.backend, map[string]bool{}
 	k.unsettled = ""
 	for c := range d.Each(session.Changed) {
-		if role != epilogue && s.mayBeChangedToo(c.Name) {
+		if role != exchange.Epilogue && s.mayBeChangedToo(c.Name) {
 			k.unsettled = c.Name
 		}
 	}
 	t := &b.plans.triggers
 	earlier := t.asked
-	if role == epilogue && k.unnamed == anySettings {
+	if role == exchange.Epilogue && k.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
 	}
 	for entry := range strings.FieldsSeq(string(list)) {
@@ -255,10 +256,10 @@ func (s *Session) gotUnnamed(role role, list []byte) {
 		}
 		switch listed[name] = true; {
 		case d.Has(session.Assigned, name):
-		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != epilogue && d.Has(session.Localized, name),
+		case !session.Lasting(name), strings.HasPrefix(name, session.ReservedPrefix), role != exchange.Epilogue && d.Has(session.Localized, name),
 			s.wasGiven(shown) && !slices.Contains(k.altered, name):
 			continue
-		case role != epilogue:
+		case role != exchange.Epilogue:
 			k.altered, k.unsettled = append(k.altered, name), name
 			b.define(name)
 		default:
@@ -266,7 +267,7 @@ func (s *Session) gotUnnamed(role role, list []byte) {
 			d.Numerals(name).Derived = true
 			b.define(name)
 		}
-		if role == epilogue {
+		if role == exchange.Epilogue {
 			// The marker gives some a local value, after which the server lists them again.
 			if slices.Contains(k.unlisted, name) && !s.wasGiven(shown) {
 				d.ReadSource(name, true)
@@ -278,7 +279,7 @@ func (s *Session) gotUnnamed(role role, list []byte) {
 	for name := range b.settings.All() { // the server does not list one that has been reset
 		switch {
 		case listed[name], privileged(name), !session.Lasting(name), strings.Contains(name, "."), d.Any(session.ResetAll):
-		case role == epilogue:
+		case role == exchange.Epilogue:
 			d.Add(session.Assigned, name)
 			d.ReadSource(name, true)
 		case d.Has(session.Localized, name):

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -281,11 +282,11 @@ func (s *Session) refusalOfMisread(names []string) *wire.Error {
 			s.class.db.noteHabit(habit{name: name}, true)
 		}
 	}
-	code, hint := codeSerialization, "Run the transaction again."
+	code, hint := failure.CodeSerialization, "Run the transaction again."
 	if s.pin != 0 {
-		code, hint = codeUnsupported, "Connect again."
+		code, hint = failure.CodeUnsupported, "Connect again."
 	}
-	return explained(because(replay.BackendUnfit, newError(code, `the setting "%s" cannot be shown as unset`, names[0])),
+	return failure.Explained(failure.Because(replay.BackendUnfit, failure.New(code, `the setting "%s" cannot be shown as unset`, names[0])),
 		"Another session has made it on the server connection to which this one is tied.", hint)
 }
 

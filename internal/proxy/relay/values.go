@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -116,7 +118,7 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 	}
 	plan := w.values.Plan(st, types, scope)
 	if plan.Made() && plan.Rewritten() != nil && st.Effects.ShowsText {
-		s.fail(errNotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
+		s.fail(failure.NotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
 		return nil, false
 	} else if plan.Made() {
 		return plan, true
@@ -155,7 +157,7 @@ func (s *Session) knownPath() string {
 func (s *Session) admitValues(plan *generated.Plan) bool {
 	cause := s.w.values.Admit(plan)
 	if cause != "" {
-		s.fail(errNotReplayed(cause))
+		s.fail(failure.NotReplayed(cause))
 	} else if d := &s.w.delta; plan != nil {
 		d.Advanced = s.sequences.Affected(d.Advanced, s.w.values.Kept()) // among many tenants, the analysis does not name them
 	}
@@ -171,8 +173,8 @@ func (s *Session) prepareKept(text []byte, st *session.Statement, stmts []effect
 	if kept.Text = text; slices.Contains(s.w.toRevise, st) {
 		kept.Parsed = nil // the settings of its Parse are still those of the backend
 	}
-	s.sendClose('S', keptStatement, support)
-	s.parseAs(keptStatement, &kept, support)
+	s.sendClose('S', keptStatement, exchange.Support)
+	s.parseAs(keptStatement, &kept, exchange.Support)
 }
 
 // noteValues takes a reply to a client's statement, or part of a row, before it joins the output.

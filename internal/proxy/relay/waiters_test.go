@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
@@ -40,7 +42,7 @@ func TestTheProxysOwnBlockIsNotTakenForAnIdleClients(t *testing.T) {
 	c.s.Receive(simpleQuery(insertRow + "; select 1/0"))
 	w.playUntil(func() bool { return c.s.w.backendBlock == toRollBack })
 	s := w.servers[0]
-	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: codeIdleInBlock})
+	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: failure.CodeIdleInBlock})
 	s.flush()
 	s.dead = true
 	w.wait(time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -187,9 +188,9 @@ func (b *Backend) sendSample(p *sample) {
 		w.has = map[uint64]bool{}
 	}
 	w.has[p.key], w.queued = true, append(w.queued, p)
-	b.sendAlone(slices.Concat(beginSample, p.settings, p.parse, p.bind), expect{role: optional})
-	b.sendAlone(syncMessage, expect{role: optional, reads: sampleEnded})
-	b.sendAlone(endSample, expect{role: optional})
+	b.sendAlone(slices.Concat(beginSample, p.settings, p.parse, p.bind), expect{role: exchange.Optional})
+	b.sendAlone(syncMessage, expect{role: exchange.Optional, reads: exchange.SampleEnded})
+	b.sendAlone(endSample, expect{role: exchange.Optional})
 	b.r.counters.Samples++
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -60,7 +62,7 @@ func (s *Session) mayStackWrite() bool {
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
 func (r *Relay) stackWrites(s *Session, b *Backend) {
 	for ; ; r.counters.StackedWrites++ {
-		at, sent := alone, b.queue.len()
+		at, sent := alone, b.queue.Len()
 		if len(b.users)+1 < r.cfg.StackDepth && r.sched.WillStack(&b.Backend) {
 			at = mayLead
 		}
@@ -86,7 +88,7 @@ func (r *Relay) stackWrites(s *Session, b *Backend) {
 func (s *Session) limitTime(stmts []effects.Statement) {
 	if w := s.w; w.seat == mayLead && len(stmts) == 1 && stackableWrite(&stmts[0]) {
 		w.seat = timeBound
-		s.run(sqlLimitTime, support).reads = timeLimited
+		s.run(sqlLimitTime, exchange.Support).reads = exchange.TimeLimited
 	}
 }
 
@@ -94,12 +96,12 @@ func (s *Session) limitTime(stmts []effects.Statement) {
 // a write that leads, so that the next write does not find the block open. That
 // COMMIT then cannot time out. After an error it is not skipped, and rolls back.
 func (s *Session) secureCommit() {
-	s.run(sqlLiftLimit, closing)
-	s.send(syncMessage, closing)
-	s.send(closeOwnPortal, closing)
+	s.run(sqlLiftLimit, exchange.Closing)
+	s.send(syncMessage, exchange.Closing)
+	s.send(closeOwnPortal, exchange.Closing)
 }
 
-var errNotRunAgain = explained(because(replay.SchemaChanged, newError(codeSerialization, "could not serialize access due to a concurrent change of the schema")),
+var errNotRunAgain = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeSerialization, "could not serialize access due to a concurrent change of the schema")),
 	"The write was rolled back, and may have run a new definition whose effects a rollback does not undo.", "Run the transaction again.")
 
 // mayRunAgainAlone reports whether the attempt is a write that has failed by the proxy's own timeout or schema check, and has left nothing.

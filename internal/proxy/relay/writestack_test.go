@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
 )
@@ -153,7 +154,7 @@ func TestAWriteThatPassesItsOwnTimeoutRunsOnce(t *testing.T) {
 	k := newStack(t)
 	k.w.ownTimeout = true
 	k.send()
-	k.want(codeCanceled, codeCanceled, codeCanceled)
+	k.want(failure.CodeCanceled, failure.CodeCanceled, failure.CodeCanceled)
 	k.w.want("runs", k.w.timeouts, 3)
 }
 

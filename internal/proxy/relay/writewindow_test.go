@@ -1,9 +1,10 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/pool"
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/pool"
 )
 
 func TestWritesGatherIntoStacksUnlessThoseAheadAreStuck(t *testing.T) {
