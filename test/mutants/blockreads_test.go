@@ -12,7 +12,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 	)
 	tryMutants(t, []mutation{
 		{rules, "!slices.Contains(reads.locked, table) })", "false })", bySimulation},
-		{rules, "!provenRead(st) || ", "", bySimulation},
+		{rules, "!effects.ProvenRead(st) || ", "", bySimulation},
 		{rules, "w.snapshot || ", "", byServers + "snapshots"},
 		{rules, " && !relativeTime.Match(bind.Rest)", "", byServers + "time"},
 		{rules, "db.changes == s.w.reads.changes && ", "", byServers + "names"},

@@ -75,7 +75,7 @@ func (s *Session) mayBeLockStatement(st *effects.Statement) bool {
 
 // lockStepOf returns the step for statements at the cursor, or nil if they leave the locks alone.
 func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *lockStep {
-	if s.locks == nil && !anyOf(stmts, effects.SessionLock) && (len(stmts) != 1 || stmts[0].Kind != effects.Execute) {
+	if s.locks == nil && !effects.AnyOf(stmts, effects.SessionLock) && (len(stmts) != 1 || stmts[0].Kind != effects.Execute) {
 		return nil
 	}
 	w := s.w
@@ -173,7 +173,7 @@ func (s *Session) sentLockStep(step *lockStep, stmts []effects.Statement) {
 		return
 	}
 	s.addLockStep(step)
-	if !step.listed && !anyOf(stmts, effects.CopyIn|effects.Unparsed|effects.OwnTransaction) && (step.sound || step.takes) {
+	if !step.listed && !effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed|effects.OwnTransaction) && (step.sound || step.takes) {
 		s.listLocks(step, exchange.Support)
 	}
 }
@@ -201,8 +201,8 @@ func (s *Session) addLockStep(step *lockStep) {
 
 // noteLateLocks follows statements that turn out to have done more than was thought.
 func (s *Session) noteLateLocks(stmts []effects.Statement) {
-	if anyOf(stmts, effects.SessionLock|effects.Acquires) {
-		s.addLockStep(&lockStep{takes: anyOf(stmts, effects.Acquires), begun: true})
+	if effects.AnyOf(stmts, effects.SessionLock|effects.Acquires) {
+		s.addLockStep(&lockStep{takes: effects.AnyOf(stmts, effects.Acquires), begun: true})
 	}
 }
 

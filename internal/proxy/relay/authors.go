@@ -50,7 +50,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 	}
 	followsAnother := w.implicit && (w.completed || w.flags&effects.OwnTransaction == 0)
 	if s.namesCaller(stmts) && (!w.executed || followsAnother) ||
-		w.inBlock() && w.snapshotTaken && anyOf(stmts, effects.Unparsed) && !s.class.db.analyzer.Builtin() {
+		w.inBlock() && w.snapshotTaken && effects.AnyOf(stmts, effects.Unparsed) && !s.class.db.analyzer.Builtin() {
 		s.runAheadOf(stmts, s.nameCaller)
 	}
 }

@@ -46,7 +46,7 @@ func (db *database) environment() replay.Environment {
 // noteBasis follows a statement that is being sent.
 func (s *Session) noteBasis(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	if w.options.follow(st); provenRead(st) {
+	if w.options.follow(st); effects.ProvenRead(st) {
 		return // its replies are all that it does
 	}
 	s.noteWrites(st)

@@ -40,7 +40,7 @@ func (s *Session) noteBlockReads(stmts []effects.Statement) {
 	reads.ranAt, reads.over = s.r.now, reads.over || !s.w.block || !s.r.cfg.BlockReads
 	for i := 0; i < len(stmts) && !reads.over; i++ {
 		st := &stmts[i]
-		if reads.over = !provenRead(st) || st.RunsCode || st.SetsAny; reads.locked == nil {
+		if reads.over = !effects.ProvenRead(st) || st.RunsCode || st.SetsAny; reads.locked == nil {
 			reads.locked, reads.changes = slices.Clip(st.Tables), s.class.db.changes
 		}
 		for _, table := range st.Tables {

@@ -168,12 +168,12 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 		if st.Kind == effects.Prepare {
 			continue
 		}
-		unseen := s.unseen(st) && s.unbounded(st) || w.stale && takesSnapshot(st)
+		unseen := s.unseen(st) && s.unbounded(st) || w.stale && effects.TakesSnapshot(st)
 		traits := st.Traits
 		// A deferred trigger, a cursor or a portal may have its code planned after a later change.
 		if (bind == nil || len(bind) > 0) && p.noteChanges(s, st, bind) && p.ran {
 			traits |= p.traits
-		} else if !st.RunsCode && (!unseen || isBare(st)) {
+		} else if !st.RunsCode && (!unseen || effects.IsBare(st)) {
 			continue
 		}
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
@@ -213,7 +213,7 @@ func (s *Session) discardPlans(role exchange.Role) {
 
 // runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
 func (s *Session) runAheadOf(stmts []effects.Statement, send func(exchange.Role)) {
-	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !anyOf(stmts, effects.NeedsBlock)) {
+	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !effects.AnyOf(stmts, effects.NeedsBlock)) {
 		send(exchange.Support)
 		return
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
@@ -12,10 +13,6 @@ import (
 )
 
 var plainBegin = &effects.Statement{Kind: effects.Begin}
-
-func opensBlock(st *effects.Statement) bool {
-	return st.Kind == effects.Begin || st.Kind == effects.StartTransaction
-}
 
 func endsBlock(st *effects.Statement) bool {
 	return st.Kind == effects.Commit || st.Kind == effects.Rollback
@@ -93,7 +90,7 @@ func (r *Relay) control(text []byte) *session.Statement {
 	if st := r.controls[string(text)]; st != nil {
 		return st
 	}
-	return remember(r.controls, maxControls, string(text), session.Own(string(text)))
+	return bounded.Put(r.controls, maxControls, string(text), session.Own(string(text)))
 }
 
 // beginBlock answers BEGIN without a backend if it can. A session that has

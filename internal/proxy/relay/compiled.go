@@ -170,7 +170,7 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 		return true
 	}
 	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
-	if !anyOf(stmts, effects.Acquires) || anyOf(stmts, effects.Opaque) || temporary && s.backend.temp.isApart() && !c.hasOthersTypes(s) && !db.pins.unforeseeable ||
+	if !effects.AnyOf(stmts, effects.Acquires) || effects.AnyOf(stmts, effects.Opaque) || temporary && s.backend.temp.isApart() && !c.hasOthersTypes(s) && !db.pins.unforeseeable ||
 		(s.r.now < db.freshPinAt || s.pinsRoutinely(stmts)) && !temporary && (s.pinnedBefore || !c.hasOthersTypes(s)) {
 		return false
 	}

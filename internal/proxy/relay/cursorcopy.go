@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -169,7 +170,7 @@ func (s *Session) declareAgain() {
 	if store.unfit == nil {
 		store.unfit = map[uint64]bool{}
 	}
-	s.w.cursorUnfit = remember(store.unfit, mostShapes, s.w.holdings.cursor.shape, true)
+	s.w.cursorUnfit = bounded.Put(store.unfit, mostShapes, s.w.holdings.cursor.shape, true)
 	s.rerun()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -86,7 +87,7 @@ func (d *delegate) ban() {
 	if c.undelegated == nil {
 		c.undelegated = map[uint64]time.Duration{}
 	}
-	remember(c.undelegated, most, d.read.query.ShapeID, d.owner.r.now+shapeBan)
+	bounded.Put(c.undelegated, most, d.read.query.ShapeID, d.owner.r.now+shapeBan)
 }
 
 // tendDelegates wakes the owners of those that are done or overdue. An owner that has been interrupted has stopped waiting.

@@ -79,7 +79,7 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	w := s.w
 	on, tables := s.dependencyOf(st)
 	w.checkGuard(st)
-	w.acted = w.acted || !provenRead(st) || st.RunsCode
+	w.acted = w.acted || !effects.ProvenRead(st) || st.RunsCode
 	w.mayHold = w.mayHold || holdsCursor(st)
 	s.restOn(on, tables)
 	w.stored.add(st)
@@ -155,7 +155,7 @@ func (s *Session) takeSight(next *effects.Statement) probe.Facts {
 // mayQueryAhead reports whether a query for the sake of a replay may come before a statement.
 func (s *Session) mayQueryAhead(next *effects.Statement) bool {
 	w := s.w
-	return w.block && w.status != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || takesSnapshot(next))
+	return w.block && w.status != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || effects.TakesSnapshot(next))
 }
 
 // A portal that is suspended has rows yet to give, under the snapshot of its Bind. No digest vouches for those.

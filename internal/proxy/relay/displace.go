@@ -20,7 +20,7 @@ type displacement struct {
 }
 
 func (d *displacement) noteReply(e *expect) {
-	d.showsData = d.showsData || len(e.fx) == 0 || anyQuery(e.fx[:1])
+	d.showsData = d.showsData || len(e.fx) == 0 || effects.AnyQuery(e.fx[:1])
 }
 
 // answered follows the last reply to all that has been sent, with no cancel on its way.

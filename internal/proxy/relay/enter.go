@@ -87,7 +87,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.heldAbove = w.sentAbove
 	}
 	if w.status != wire.Failed {
-		w.queried = w.queried || anyQuery(stmts)
+		w.queried = w.queried || effects.AnyQuery(stmts)
 		s.sendBeforeStatements(stmts, bind)
 	}
 	return true
@@ -130,7 +130,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 	w := s.w
 	for i := range stmts {
 		switch st := &stmts[i]; {
-		case w.read && !provenRead(st):
+		case w.read && !effects.ProvenRead(st):
 			return step{kind: restartAsWrite}
 		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}

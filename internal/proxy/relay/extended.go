@@ -21,7 +21,7 @@ func runsLocally(st *session.Statement, q *effects.Query) bool {
 	if !bytes.Equal(st.Types, noParameters) || len(q.Statements) > 1 {
 		return false
 	}
-	return len(q.Statements) == 0 || opensBlock(&q.Statements[0]) || endsBlock(&q.Statements[0])
+	return len(q.Statements) == 0 || effects.OpensBlock(&q.Statements[0]) || endsBlock(&q.Statements[0])
 }
 
 // locally reports whether a message about st can be answered here and now.

@@ -134,7 +134,7 @@ func (s *Session) needsXID(next []effects.Statement) bool {
 	for i := range next {
 		writes = writes || s.flagsOf(&next[i])&effects.Writes != 0 || holdsRows(&next[i]) // which relies on its tables' locks
 	}
-	return writes && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || len(next) > 0 && takesSnapshot(&next[0]))
+	return writes && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || len(next) > 0 && effects.TakesSnapshot(&next[0]))
 }
 
 // onlyWritesRows reports whether a statement leaves the settings alone, raises no notice, and has done nothing if it got no xid.

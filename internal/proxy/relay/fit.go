@@ -135,7 +135,7 @@ func (s *Session) changesTempBuffers(stmts []effects.Statement) bool {
 
 // usesUpBackend reports whether statements may leave what nobody can name, or run code that makes a temporary object.
 func usesUpBackend(stmts []effects.Statement) bool {
-	return anyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) && !makesTempSchema(&st) })
+	return effects.AnyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) && !makesTempSchema(&st) })
 }
 
 // isPicky reports whether the session's request may find no backend that will do.

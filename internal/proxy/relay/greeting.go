@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -42,7 +43,7 @@ func (s *Session) greet() {
 	} else if g := c.greetings[key]; w.params == nil && r.now < g.until && !s.needsRights() {
 		w.params = g.params
 	} else if w.params != nil {
-		remember(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife})
+		bounded.Put(c.greetings, maxGreetings, key, greeting{w.params, r.now + greetingLife})
 	}
 	if w.params == nil {
 		if s.enter(nil, nil, nil) {

@@ -39,7 +39,7 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 func (s *Session) onlyLooksUp(stmts []effects.Statement) bool {
 	w := s.w
 	if !w.block || w.query == nil || w.snapshot || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return !provenRead(&st) && (len(st.Sets) == 0 || st.Flags&markable != 0)
+		return !effects.ProvenRead(&st) && (len(st.Sets) == 0 || st.Flags&markable != 0)
 	}) {
 		return false
 	}

@@ -91,11 +91,11 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 // followIntrospection comes behind statements that have just been sent.
 func (s *Session) followIntrospection(stmts []effects.Statement) {
 	w := s.w
-	if w.status == wire.Failed || anyOf(stmts, effects.CopyIn|effects.Unparsed) {
+	if w.status == wire.Failed || effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed) {
 		return
 	}
 	s.followCounters(stmts)
-	if w.inBlock() || !w.script.active && !anyOf(stmts, effects.OwnTransaction) {
+	if w.inBlock() || !w.script.active && !effects.AnyOf(stmts, effects.OwnTransaction) {
 		s.askWhatTextHolds()
 	}
 	if !w.inBlock() && w.script.active {

@@ -110,18 +110,8 @@ func (s *Session) effectsOf(st *session.Statement) *effects.Query {
 	return st.Query
 }
 
-// provenRead reports whether a statement may run anywhere, any number of times.
-func provenRead(st *effects.Statement) bool {
-	const harmless = effects.ReadsAnySetting | effects.TransactionTime | effects.SeesTimeout
-	return st.Kind == effects.Plain && st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation
-}
-
 func provenReads(stmts []effects.Statement) bool {
-	return !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !provenRead(&st) })
-}
-
-func anyOf(stmts []effects.Statement, flags effects.Flags) bool {
-	return slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&flags != 0 })
+	return !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !effects.ProvenRead(&st) })
 }
 
 func runsCode(q *effects.Query) bool {
@@ -156,7 +146,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 		return false
 	}
 	if q != nil && w.refresh != 0 {
-		q.Confirmed = !anyOf(q.Statements, effects.Opaque)
+		q.Confirmed = !effects.AnyOf(q.Statements, effects.Opaque)
 	}
 	if !w.started { // what it was taken to do before a wait was never acted on
 		w.relied = slices.DeleteFunc(w.relied, func(on relied) bool { return on.version != db.analyzer.Version() })
@@ -169,7 +159,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.read && !w.replica && w.distrust:
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
-	case w.attempts > 0 && w.pos <= w.live.pos && anyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
+	case w.attempts > 0 && w.pos <= w.live.pos && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
 		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
@@ -358,7 +348,7 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	})
 	harmless := w.read && (w.replica || provenReads(more))
 	lacked := was.fresh && s.lacksSettings(more)
-	movable := s.movable() && !anyOf(is.Statements, effects.Outside|effects.SetsSequence)
+	movable := s.movable() && !effects.AnyOf(is.Statements, effects.Outside|effects.SetsSequence)
 	if !harmless {
 		s.noteLate(more)
 	}

@@ -70,7 +70,7 @@ func (s *Session) note(stmts []effects.Statement) {
 // After DDL, and beside temporary objects, any name may mean one.
 func (s *Session) unseen(st *effects.Statement) bool {
 	redefined := s.w.flags&effects.Schema != 0 || s.w.made.anything || s.pin&session.TemporaryObjects != 0
-	return st.Unseen || redefined && (takesSnapshot(st) || st.Flags&effects.Writes != 0)
+	return st.Unseen || redefined && (effects.TakesSnapshot(st) || st.Flags&effects.Writes != 0)
 }
 
 // noteRun adds what statements that are being executed do to the session. A portal
@@ -94,7 +94,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 			s.note(body)
 			s.noteRan(body, nil)
 		}
-		w.snapshotTaken = w.snapshotTaken || takesSnapshot(st)
+		w.snapshotTaken = w.snapshotTaken || effects.TakesSnapshot(st)
 		s.noteSettings(st, bind)
 		s.noteLateSets(st)
 		s.needCheck(st)
@@ -117,20 +117,8 @@ func (w *work) skips(st *effects.Statement) bool {
 	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
 }
 
-// isBare reports whether a statement evaluates nothing of its own, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
-func isBare(st *effects.Statement) bool {
-	return st.IsLock || st.IsSet || st.IsNotify || st.IsCheckpoint || st.Shows
-}
-
 // precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
 func precedesSnapshot(st *effects.Statement) bool {
 	return st.IsLock || st.Isolation != effects.DefaultIsolation ||
 		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(characteristics[:], set.Name) })
-}
-
-// takesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.
-func takesSnapshot(st *effects.Statement) bool {
-	mayBeSet := (len(st.Sets) > 0 || st.Flags&effects.ResetsAll != 0) && !st.RunsCode
-	return (st.Kind == effects.Plain || st.Kind == effects.Execute) && st.Flags&(effects.NeedsBlock|effects.Unparsed) == 0 &&
-		!st.Shows && !st.IsNotify && !st.IsCheckpoint && !mayBeSet
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
 )
@@ -59,7 +60,7 @@ func (b *Backend) parameters() *session.Parameters {
 	if size > largestShared { // it would outlive its session, and count in none's weight
 		return made
 	}
-	return remember(b.r.reported, maxShared, b.reportedHash, made)
+	return bounded.Put(b.r.reported, maxShared, b.reportedHash, made)
 }
 
 // inferParameters works out what the backend would have reported after its commit.

@@ -26,7 +26,7 @@ func (h *pinHabits) lessonDue(now time.Duration) bool {
 
 // pinsForAnything reports whether statements make a temporary object, or may leave what nobody can name. Such a session's pin is no habit.
 func pinsForAnything(stmts []effects.Statement) bool {
-	return anyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) })
+	return effects.AnyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) })
 }
 
 // pinsRoutinely reports whether the statements, which pin the session, may do so on any backend that would do for a block.
@@ -38,7 +38,7 @@ func (s *Session) pinsRoutinely(stmts []effects.Statement) bool {
 
 // notePinHabits follows statements that are being sent.
 func (s *Session) notePinHabits(stmts []effects.Statement, bind []byte) {
-	h, pins := &s.class.db.pins, anyOf(stmts, effects.Acquires)
+	h, pins := &s.class.db.pins, effects.AnyOf(stmts, effects.Acquires)
 	if s.pin == 0 && !pins && s.w.flags&effects.Acquires == 0 || bind != nil && len(bind) == 0 {
 		return
 	}

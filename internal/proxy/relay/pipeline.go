@@ -58,8 +58,8 @@ func (s *Session) joinsPipeline() bool {
 // ahead of it, the batch starts over without any. If it returns false, the session is waiting or has done that.
 func (s *Session) comesFirst(stmts []effects.Statement) bool {
 	w := s.w
-	lent := w.delta.Any(session.Lent) && anyOf(stmts, effects.NeedsBlock|effects.OwnTransaction)
-	bound := w.executed && !w.completed && anyOf(stmts, effects.OwnTransaction) // so plans cannot be discarded in a transaction of their own
+	lent := w.delta.Any(session.Lent) && effects.AnyOf(stmts, effects.NeedsBlock|effects.OwnTransaction)
+	bound := w.executed && !w.completed && effects.AnyOf(stmts, effects.OwnTransaction) // so plans cannot be discarded in a transaction of their own
 	if w.block || w.givenAll || !lent && !bound {
 		return true
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/shared/wire"
 )
 
@@ -49,8 +50,8 @@ func TestRememberKeepsToItsLimit(t *testing.T) {
 	const limit = 10
 	cache := map[int]int{}
 	for key := range 3 * limit {
-		remember(cache, limit, key, 0)
-		if remember(cache, limit, key, key+1); cache[key] != key+1 || len(cache) != min(key+1, limit) {
+		bounded.Put(cache, limit, key, 0)
+		if bounded.Put(cache, limit, key, key+1); cache[key] != key+1 || len(cache) != min(key+1, limit) {
 			t.Fatalf("after key %d the cache is %v", key, cache)
 		}
 	}

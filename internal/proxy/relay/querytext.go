@@ -25,9 +25,9 @@ var (
 func (s *Session) checkText(stmts []effects.Statement) step {
 	switch w := s.w; {
 	case !effects.ShowsText(stmts):
-	case anyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
+	case effects.AnyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
 		return refuseWith(errTextNeedsCut)
-	case len(stmts) > 1 && w.values.Keeps(), anyOf(stmts, effects.ReadsSequence) && w.values.Differs():
+	case len(stmts) > 1 && w.values.Keeps(), effects.AnyOf(stmts, effects.ReadsSequence) && w.values.Differs():
 		return giveUpWith(failure.NotReplayed(replay.ShowsGenerated))
 	}
 	return step{}

@@ -76,7 +76,7 @@ func (p *configPeriod) covers(st *session.Statement) bool {
 // askLoadTime follows a client's Parse, which the rest of the input follows.
 func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 	db, stmts := s.class.db, st.Query.Statements
-	if st.Alias == "" || db.analyzer.Builtin() || len(stmts) != 1 || !takesSnapshot(&stmts[0]) || stmts[0].Flags&effects.OwnTransaction != 0 {
+	if st.Alias == "" || db.analyzer.Builtin() || len(stmts) != 1 || !effects.TakesSnapshot(&stmts[0]) || stmts[0].Flags&effects.OwnTransaction != 0 {
 		return
 	}
 	if !s.w.block && !syncsOrRuns(name, rest) {
@@ -121,7 +121,9 @@ func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
 func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	b, db := s.backend, s.class.db
 	if !b.plans.ran || b.plans.under[ofSettings].isFreeFor(s) || bind != nil && len(bind) == 0 || s.w.query == nil || db.analyzer.Builtin() ||
-		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode && st.Kind != effects.Prepare && !isBare(&st) }) {
+		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+			return st.RunsCode && st.Kind != effects.Prepare && !effects.IsBare(&st)
+		}) {
 		return
 	}
 	run := uint32(session.HashPair(b.id.Node, "") + s.w.query.ShapeID)

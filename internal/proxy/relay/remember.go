@@ -2,19 +2,6 @@ package relay
 
 import "github.com/zeebo/xxh3"
 
-// remember puts a value into a cache that holds at most limit, and returns it.
-// A full cache loses an arbitrary entry, so clients cannot make it grow.
-func remember[K comparable, V any](cache map[K]V, limit int, key K, value V) V {
-	if _, replaces := cache[key]; !replaces && len(cache) >= limit {
-		for victim := range cache {
-			delete(cache, victim)
-			break
-		}
-	}
-	cache[key] = value
-	return value
-}
-
 // recentTexts has the latest text for each value of a hash. Most texts may come
 // only once, and a map would spend a microsecond on each of those.
 type recentTexts [8192]string

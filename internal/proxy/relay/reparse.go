@@ -72,13 +72,13 @@ func (s *Session) mayFollowQuery(st *session.Statement) bool {
 		alone |= effects.NeedsBlock // from PostgreSQL 18, an earlier statement in the batch makes a block
 	}
 	return s.w.status != wire.Failed && !slices.ContainsFunc(st.Query.Statements, func(fx effects.Statement) bool {
-		return fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation || isBare(&fx) && !s.w.snapshotTaken ||
+		return fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation || effects.IsBare(&fx) && !s.w.snapshotTaken ||
 			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute
 	})
 }
 
 // readsClockWhenParsed reports whether another session's copy of st could stand for an earlier time.
 func (s *Session) readsClockWhenParsed(st *session.Statement) bool {
-	return anyOf(st.Query.Statements, effects.TransactionTime) &&
+	return effects.AnyOf(st.Query.Statements, effects.TransactionTime) &&
 		effects.ReadsClockWhenParsed(st.Written(), st.Parsed.Lexing)
 }

@@ -88,7 +88,7 @@ func (r *Relay) keepForReplays(tables *control.ReplayTables) {
 
 // avoidsReplays reports whether the attempt, with these statements, keeps off the tables of all the fleet's replays.
 func (s *Session) avoidsReplays(stmts []effects.Statement) bool {
-	if s.r.tables.kept == nil || !s.keepsToRows() || anyOf(stmts, effects.BeyondRows) || !s.class.db.whole {
+	if s.r.tables.kept == nil || !s.keepsToRows() || effects.AnyOf(stmts, effects.BeyondRows) || !s.class.db.whole {
 		return false
 	}
 	kept := s.r.tables.kept[s.class.db.name]

@@ -42,20 +42,6 @@ type putOffAt struct {
 	values []startupValue
 }
 
-func anyQuery(stmts []effects.Statement) bool {
-	for i := range stmts {
-		switch st := &stmts[i]; st.Kind {
-		case effects.Begin, effects.StartTransaction, effects.Commit, effects.Rollback,
-			effects.Savepoint, effects.Release, effects.RollbackTo, effects.Listen, effects.Unlisten:
-		default:
-			if imports := st.Isolation == effects.Snapshot && len(st.Sets) == 0; imports || !isBare(st) && !st.IsFetch {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // setAgain puts a value from the startup packet back after a RESET.
 func (s *Session) setAgain(name, value string, local bool) {
 	w := s.w
@@ -96,7 +82,7 @@ func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
 	case w.status == wire.Failed:
 		w.putOff = nil // any rollback goes by putOffAt
 	case slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !w.mayOvertake(&st, onlyParsed) }):
-		if !anyQuery(stmts) {
+		if !effects.AnyQuery(stmts) {
 			for _, v := range w.putOff {
 				w.noteEarly(v.name)
 			}
@@ -119,7 +105,7 @@ func (r *restoration) mayOvertake(st *effects.Statement, onlyParsed bool) bool {
 	case st.RunsCode || slices.ContainsFunc(st.Gets, mayBePutOff):
 		return false
 	}
-	return onlyParsed || isBare(st) && !st.SetsAny && st.Flags&(effects.ReadsAnySetting|effects.Opaque) == 0 &&
+	return onlyParsed || effects.IsBare(st) && !st.SetsAny && st.Flags&(effects.ReadsAnySetting|effects.Opaque) == 0 &&
 		!slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !effects.IsASCII(set.Name) })
 }
 
@@ -169,17 +155,17 @@ func (s *Session) putBackByQuery() {
 // checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
 func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	w := s.w
-	if next := s.checkFetchedEarly(); next.kind != proceed && anyQuery(stmts) {
+	if next := s.checkFetchedEarly(); next.kind != proceed && effects.AnyQuery(stmts) {
 		return next
 	}
 	if w.early == nil || w.queried || w.status == wire.Failed {
 		return step{}
 	}
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.
-	tells := w.snapshot && w.journal.Told() && anyQuery(stmts) ||
+	tells := w.snapshot && w.journal.Told() && effects.AnyQuery(stmts) ||
 		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
 	switch {
-	case s.mayStartOver() && (tells || !anyQuery(stmts) && anyOf(stmts, markable|effects.Holds)):
+	case s.mayStartOver() && (tells || !effects.AnyQuery(stmts) && effects.AnyOf(stmts, markable|effects.Holds)):
 		return restartWith(needs{startup: w.early})
 	case tells && s.pin != 0:
 		return refuseWith(errSnapshotTaken)

@@ -39,7 +39,7 @@ type schemaChecks struct {
 // needCheck follows a statement that is being executed. A check would take the snapshot after one that does not.
 func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || isBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
+	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || effects.IsBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
 	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
 		w.flags&effects.Opaque != 0 || s.pin == session.Unnamed { // those keep the backend
 		return

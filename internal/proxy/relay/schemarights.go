@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -45,7 +46,7 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 	const most = 4096
 	var declaring []*effects.Statement
 	for i := range stmts {
-		if st := &stmts[i]; st.TypeRights != nil && !s.w.skips(st) && !isBare(st) && (bind == nil || len(bind) > 0) {
+		if st := &stmts[i]; st.TypeRights != nil && !s.w.skips(st) && !effects.IsBare(st) && (bind == nil || len(bind) > 0) {
 			declaring = append(declaring, st)
 		}
 	}
@@ -77,7 +78,7 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 			use.asked = nil
 			return s.needsFreshBackend(errCompiledForAnother)
 		case who != unknownChoice && use.closed == nil:
-			remember(rights.granted, most, right, true)
+			bounded.Put(rights.granted, most, right, true)
 		}
 	}
 	if doubted != nil && (s.w.seat != alone || s.w.joined > 0) {

@@ -92,7 +92,7 @@ func (s *Session) mayPassPart() bool {
 		switch q := s.quick(on.text); {
 		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.read:
 			continue
-		case s.movable() && (q == nil || !anyOf(q.Statements, effects.Outside|effects.SetsSequence)):
+		case s.movable() && (q == nil || !effects.AnyOf(q.Statements, effects.Outside|effects.SetsSequence)):
 			s.rerunAlone()
 		default:
 			s.fail(errSchemaChanged)

@@ -75,7 +75,7 @@ func (s *Session) noteDraws(st *effects.Statement) {
 		sequences = anySequence
 	case st.Namesakes: // to read another tenant's would lock it
 		sequences = anySequence
-	case s.unseen(st) && !isBare(st): // its own DDL may have given it any default, trigger or view
+	case s.unseen(st) && !effects.IsBare(st): // its own DDL may have given it any default, trigger or view
 		sequences = anySequence
 	case st.IsSet && len(st.Sets) == 0 && w.drew && w.mayDefer(): // SET CONSTRAINTS runs the triggers
 		sequences = anySequence

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -215,5 +216,5 @@ func (s *Session) underPath(st *session.Statement, role exchange.Role) *session.
 	if variant := s.r.variants[key]; variant != nil {
 		return variant
 	}
-	return remember(s.r.variants, most, key, st.Copy(uint64(key.schemas)))
+	return bounded.Put(s.r.variants, most, key, st.Copy(uint64(key.schemas)))
 }

@@ -41,8 +41,8 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 		return
 	}
 	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
-	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1 && !anyOf(stmts, effects.Unparsed)
-	if w.signed = signedOn; w.snapshotTaken || lone || takesSnapshot(&stmts[0]) {
+	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1 && !effects.AnyOf(stmts, effects.Unparsed)
+	if w.signed = signedOn; w.snapshotTaken || lone || effects.TakesSnapshot(&stmts[0]) {
 		s.run(sqlSign, exchange.Support, pid)
 	} else {
 		s.run(s.r.control(fmt.Appendf(nil, `NOTIFY "%s", '%s'`, probe.SenderChannel, pid)), exchange.Support)

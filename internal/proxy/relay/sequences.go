@@ -38,7 +38,7 @@ func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
 		st := &stmts[i]
 		// Clearing takes the snapshot.
-		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale && !isBare(st) || s.mayDrawUnseen(st) {
+		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale && !effects.IsBare(st) || s.mayDrawUnseen(st) {
 			return !s.ownsSequences()
 		}
 	}
@@ -66,7 +66,7 @@ func readsSequence(stmts []effects.Statement) bool {
 
 // comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
 func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
-	return !w.inBlock() && !w.amongSeveral() && anyOf(stmts, effects.OwnTransaction)
+	return !w.inBlock() && !w.amongSeveral() && effects.AnyOf(stmts, effects.OwnTransaction)
 }
 
 func (w *work) amongSeveral() bool { return w.script.active && len(w.script.query.Statements) > 1 }
@@ -78,7 +78,7 @@ func (w *work) standsAlone() bool {
 
 // lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.
 func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
-	if w := s.w; len(s.sequences) > 0 && readsSequence(stmts) && w.comesFirstInTransaction(stmts) && !anyOf(stmts, effects.Opaque) {
+	if w := s.w; len(s.sequences) > 0 && readsSequence(stmts) && w.comesFirstInTransaction(stmts) && !effects.AnyOf(stmts, effects.Opaque) {
 		text, _ := s.sequencesFor(stmts)
 		s.set(probe.SequenceSetting, &text, false, exchange.Prelude)
 		s.send(syncMessage, exchange.Prelude)
@@ -221,7 +221,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
 	attached := s.backend != nil && s.backend.plans.triggers.attached != noSettings // a temporary view may hide a table
-	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || attached) && !isBare(st) && s.unseen(st)
+	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || attached) && !effects.IsBare(st) && s.unseen(st)
 }
 
 // maxReadBack is the most sequences that are read by name after one statement.

@@ -221,7 +221,7 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 		if st.RunsCode || st.Flags&(effects.ReadsAnySetting|effects.Opaque) != 0 || st.SetsAny || s.w.flags&effects.Schema != 0 || s.w.stale {
 			return true
 		}
-		if takesSnapshot(st) {
+		if effects.TakesSnapshot(st) {
 			if computed {
 				return true
 			}

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -60,7 +61,7 @@ func (s *Session) gotLoadedAt(at, hash []byte) {
 		if c.storingHashes == nil {
 			c.storingHashes = map[storingKey][]byte{}
 		}
-		remember(c.storingHashes, most, b.storing, slices.Clone(hash))
+		bounded.Put(c.storingHashes, most, b.storing, slices.Clone(hash))
 	}
 	s.gotWriteSettings(hash)
 }

@@ -44,7 +44,7 @@ func (v *surveyor) add(q *effects.Query) {
 	v.short = v.short && (q == v.s.w.first || v.s.class.Shape(q.ShapeID).Quick())
 	for i := range q.Statements {
 		st := &q.Statements[i]
-		v.read, v.s.w.callsCode = v.read && provenRead(st), v.s.w.callsCode || st.RunsCode
+		v.read, v.s.w.callsCode = v.read && effects.ProvenRead(st), v.s.w.callsCode || st.RunsCode
 		// Only the first statement's settings can go in the prelude.
 		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 		v.short = v.short && !late && (q == v.s.w.first || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)

@@ -82,7 +82,7 @@ func (s *Session) beginsTempSchema() bool {
 		return false
 	}
 	stmts := s.w.first.Statements
-	i := slices.IndexFunc(stmts, func(st effects.Statement) bool { return !opensBlock(&st) && !isBare(&st) })
+	i := slices.IndexFunc(stmts, func(st effects.Statement) bool { return !effects.OpensBlock(&st) && !effects.IsBare(&st) })
 	return i >= 0 && makesTempSchema(&stmts[i])
 }
 

@@ -50,12 +50,12 @@ type textBaseline struct {
 // If they only may meet a trigger or a view that no catalog has, lasting spares each of them the questions.
 func (t *textWatch) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
 	w, b, a := s.w, s.backend, s.class.db.analyzer
-	if s.pin == session.Unnamed || w.opaque || anyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
+	if s.pin == session.Unnamed || w.opaque || effects.AnyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
 		return
 	}
 	unchecked := (t.owed || t.lasting) && t.sown
-	t.owed, t.lasting = t.owed || !lasting, t.lasting || lasting || anyOf(stmts, effects.Acquires) // a held cursor runs in the commit
-	if w.flags&effects.Opaque != 0 {                                                               // the session may have a seed by now
+	t.owed, t.lasting = t.owed || !lasting, t.lasting || lasting || effects.AnyOf(stmts, effects.Acquires) // a held cursor runs in the commit
+	if w.flags&effects.Opaque != 0 {                                                                       // the session may have a seed by now
 		return
 	}
 	// A library that is not known may take any prefix, whenever it is first used.

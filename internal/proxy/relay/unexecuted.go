@@ -15,7 +15,7 @@ import (
 
 // noteUnexecuted follows a Bind. Unless the input goes on with its Execute, all that it may change is read back.
 func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
-	if len(stmts) != 1 || isBare(&stmts[0]) || s.w.skips(&stmts[0]) {
+	if len(stmts) != 1 || effects.IsBare(&stmts[0]) || s.w.skips(&stmts[0]) {
 		return
 	}
 	w, st, portal := s.w, &stmts[0], wire.Body(bind)
@@ -35,7 +35,7 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 // noteFetchedPortals follows a statement that may run one. What cannot be read back stays with the backend.
 func (w *work) noteFetchedPortals() {
 	for _, p := range w.portals.named {
-		w.opaque = w.opaque || anyOf(p.query.Statements, effects.Opaque)
+		w.opaque = w.opaque || effects.AnyOf(p.query.Statements, effects.Opaque)
 	}
 }
 

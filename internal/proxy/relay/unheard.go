@@ -74,7 +74,7 @@ func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool 
 	case u.Loss == nil || w.lost != nil || !goesOn || !w.block && !u.Alone:
 		s.unheard = nil
 		return false
-	case !w.block && !commits && !anyOf(stmts, effects.Writes):
+	case !w.block && !commits && !effects.AnyOf(stmts, effects.Writes):
 		u.WentOn = true
 		return false
 	}

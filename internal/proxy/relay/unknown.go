@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
@@ -56,7 +57,7 @@ func (u *nameUse) noteMissed(name string, now time.Duration) {
 	if u.missedAt == nil {
 		u.missedAt = map[string]time.Duration{}
 	}
-	remember(u.missedAt, most, name, now)
+	bounded.Put(u.missedAt, most, name, now)
 }
 
 func (u *nameUse) missedLately(name string, now time.Duration) bool {
@@ -160,7 +161,7 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 			!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Covers(name) || get.Param != 0 })
 	}
 	w := s.w
-	return (w.inBlock() || !w.script.active) && !isBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+	return (w.inBlock() || !w.script.active) && !effects.IsBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 			body := s.executes(&st)
 			return st.Kind != effects.Plain && body == nil || !blind(st) || body != nil && !blind(body[0])

@@ -55,7 +55,7 @@ func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []
 func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 	w, home := s.w, s.hiddenOn
 	for _, read := range s.unaskedReads(stmts, bind) {
-		askable := read.name != "" && (!w.block || w.queried || anyQuery(stmts)) // or the question would take the block's snapshot
+		askable := read.name != "" && (!w.block || w.queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
 		switch {
 		case askable && (!read.own || s.backend == home):
 		case !read.own:

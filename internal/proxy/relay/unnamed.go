@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -71,7 +72,7 @@ func (t *unnamedTriggers) mayBeMet(stmts []effects.Statement) bool {
 	attached := t.attached != noSettings
 	return slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		attached = attached || st.Traits&effects.AttachesCode != 0
-		return attached && takesSnapshot(&st) && (st.RunsCode || st.Flags&effects.Defines != effects.Defines)
+		return attached && effects.TakesSnapshot(&st) && (st.RunsCode || st.Flags&effects.Defines != effects.Defines)
 	})
 }
 
@@ -105,7 +106,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 		return
 	}
 	text := &s.w.holdings.text
-	if !isBare(st) && s.unseen(st) {
+	if !effects.IsBare(st) && s.unseen(st) {
 		reach = t.attached
 	}
 	s.noteUncataloguedCode(st)
@@ -207,7 +208,7 @@ func (db *database) noteUsedName(name string) {
 	if db.readNames == nil {
 		db.readNames = map[string]bool{}
 	}
-	remember(db.readNames, most, name, true)
+	bounded.Put(db.readNames, most, name, true)
 }
 
 // readUnnamed asks, if the attempt has run such a statement.

@@ -172,7 +172,7 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return !setsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
 	})
-	pins := anyOf(stmts, effects.Acquires)
+	pins := effects.AnyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
 	if pins && !w.started && !s.pinsRoutinely(stmts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
 		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything

@@ -32,7 +32,7 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 	at := generated.Place{Message: s.w.pos + len(bind), Statement: index}
 	// A replay restarts a sequence again, and must then draw its values again too.
 	restarted := s.w.restarting != nil && len(st.Sequences) > 0
-	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !isBare(st) || restarted, Text: text, Bind: bind}
+	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !effects.IsBare(st) || restarted, Text: text, Bind: bind}
 }
 
 // notesValues reports whether the client may be answered for generated values before they are committed.

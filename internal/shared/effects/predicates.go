@@ -1,0 +1,46 @@
+package effects
+
+import "slices"
+
+// TakesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.
+func TakesSnapshot(st *Statement) bool {
+	mayBeSet := (len(st.Sets) > 0 || st.Flags&ResetsAll != 0) && !st.RunsCode
+	return (st.Kind == Plain || st.Kind == Execute) && st.Flags&(NeedsBlock|Unparsed) == 0 &&
+		!st.Shows && !st.IsNotify && !st.IsCheckpoint && !mayBeSet
+}
+
+// IsBare reports whether a statement evaluates nothing of its own, whatever the schema is. The server takes no snapshot for it, so neither may the proxy.
+func IsBare(st *Statement) bool {
+	return st.IsLock || st.IsSet || st.IsNotify || st.IsCheckpoint || st.Shows
+}
+
+// AnyOf reports whether one of the statements has one of the flags.
+func AnyOf(stmts []Statement, flags Flags) bool {
+	return slices.ContainsFunc(stmts, func(st Statement) bool { return st.Flags&flags != 0 })
+}
+
+// AnyQuery reports whether the server takes the snapshot for one of the statements.
+func AnyQuery(stmts []Statement) bool {
+	for i := range stmts {
+		switch st := &stmts[i]; st.Kind {
+		case Begin, StartTransaction, Commit, Rollback,
+			Savepoint, Release, RollbackTo, Listen, Unlisten:
+		default:
+			if imports := st.Isolation == Snapshot && len(st.Sets) == 0; imports || !IsBare(st) && !st.IsFetch {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ProvenRead reports whether a statement may run anywhere, any number of times.
+func ProvenRead(st *Statement) bool {
+	const harmless = ReadsAnySetting | TransactionTime | SeesTimeout
+	return st.Kind == Plain && st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Isolation == DefaultIsolation
+}
+
+// OpensBlock reports whether a statement is BEGIN, by either of its names.
+func OpensBlock(st *Statement) bool {
+	return st.Kind == Begin || st.Kind == StartTransaction
+}
