@@ -19,7 +19,7 @@ var basisRules = []mutation{
 	{"shared/control/sight.go", "range writer.XIDs {", "range writer.XIDs[:1] {", byExcuses},
 	{"shared/control/sight.go", "unseen := afterFork || ", "unseen := ", byExcuses},
 	{"shared/control/pgservices/touches.go", `"UPDATE" && !keysUpdated`, `"UPDATE"`, byLog},
-	{"proxy/relay/guard.go", "w.basis.Unguarded()", "_ = st", byLog},
+	{"proxy/relay/tenure/guard.go", "b.Unguarded()", "_ = st", byLog},
 	{"proxy/generated/guard.go", "unless(unless(failure, where), isNew)", "yes()", byLog},
 	{"shared/effects/counts.go", " && w.usesOnlyKey(table, c.where)", "", byTables},
 	{"shared/effects/tables.go", "own.add(w.ifCountMisleads)", "", byTables},

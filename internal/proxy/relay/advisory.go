@@ -100,7 +100,7 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *lockStep {
 
 // owesStatement reports whether the client has yet to hear the end of one that has been sent.
 func (s *Session) owesStatement() bool {
-	if s.w.inFlight || s.client.Torn() {
+	if s.w.tenure.InFlight() || s.client.Torn() {
 		return true
 	}
 	for msg := range wire.Messages(s.w.out.Bytes()) {
@@ -277,7 +277,7 @@ func (s *Session) gotLocks(e *expect, row *wire.Reader) {
 	w, h, step := s.w, s.locks, e.lock
 	listed, complete := probe.ParseAdvisoryLocks(string(row.Value()))
 	if logged := row.Value(); len(logged) == 8 {
-		s.backend.life.seen(w.sentAbove, control.LSN(binary.BigEndian.Uint64(logged)))
+		s.backend.life.seen(w.tenure.SentAbove(), control.LSN(binary.BigEndian.Uint64(logged)))
 		w.round, w.rowsSince = s.r.seals.join(), true
 		s.sealOutput()
 	}

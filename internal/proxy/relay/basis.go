@@ -2,27 +2,16 @@ package relay
 
 import (
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
 // The transaction's replay.Basis decides whether it may be replayed. This file tells it what the attempt does, and what has changed around it.
-
-// comparison is a replay's part in having its basis checked.
-type comparison struct {
-	owesComparison    bool                // it has sent writes since basisHolds
-	comparisonRefresh schemawatch.Refresh // see awaitsSchema
-	hasGuard          *effects.Statement  // the one that is about to be executed, if it does
-	replayedNames     *replayedNames
-}
 
 // asRun sums the attempt up for its basis.
 func (w *work) asRun() replay.Run {
@@ -40,7 +29,7 @@ func (w *work) onlyReadItsSnapshot() bool {
 }
 
 func (db *database) environment() replay.Environment {
-	return replay.Environment{Schema: db.analyzer, Settings: db.config.changes}
+	return replay.Environment{Schema: db.analyzer, Settings: db.config.Changes()}
 }
 
 // noteBasis follows a statement that is being sent.
@@ -50,43 +39,39 @@ func (s *Session) noteBasis(st *effects.Statement) {
 		return // its replies are all that it does
 	}
 	s.noteWrites(st)
-	if st.Into != "" { // which need not come by noteDependency
-		w.stored.add(st)
-	}
-	if st.Restarts {
-		w.restarting = st
-	}
+	w.tenure.Sending(st)
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
 		return
 	}
 	// A new primary has yet to read its catalog. It is asked for the changes that were under way, and any refresh reads the schemas and roles.
-	if w.owesComparison = true; w.comparisonRefresh == 0 && !db.whole && !db.analyzer.Builtin() {
-		w.comparisonRefresh = db.refreshes.Request(db.changing, "pg_namespace")
+	if w.tenure.Refresh() == 0 && !db.whole && !db.analyzer.Builtin() {
+		w.tenure.Requested(db.refreshes.Request(db.changing, "pg_namespace"))
 	}
-	s.noteReplayedNames(st)
-	for name, changed := range db.config.changedAt {
-		if changed > w.basis.First().Settings && s.dependsOnServers(st, name) {
+	text := w.text
+	if w.script.active {
+		text = w.running()
+	}
+	var prepared *effects.Query
+	if s.executes(st) != nil {
+		prepared = s.statements.Get([]byte(st.Name)).Query
+	}
+	w.tenure.Replayed(st, w.query, text, prepared, st.Unseen && !w.made.isPlain(st))
+	s.compareNames()
+	for name := range db.config.ChangedSince(w.basis.First().Settings) {
+		_, fromLogin := s.class.loginValue(name) // to which RESET returns
+		own, _ := s.settings.Get(name)
+		if !onlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.analyzer, s.unseen(st)) {
 			w.basis.Misread()
 		}
 	}
 }
 
-// dependsOnServers reports whether what a statement stores may depend on the server's value of a setting.
-func (s *Session) dependsOnServers(st *effects.Statement, name string) bool {
-	_, fromLogin := s.class.loginValue(name) // to which RESET returns
-	own, _ := s.settings.Get(name)
-	names := func(set effects.Setting) bool { return set.Name == name || set.Param != 0 }
-	mayReset := s.w.delta.Touches(func(changed string) bool { return changed == name || changed == "" }) ||
-		st.SetsAny || st.Flags&(effects.ResetsAll|effects.Opaque) != 0 || slices.ContainsFunc(st.Sets, names)
-	switch {
-	case onlyObserves(name), fromLogin, s.startup.Has(name), own != "" && own != session.Blank && !mayReset:
-		return false
-	case !strings.Contains(name, "."):
-		return slices.Contains(probe.StoringSettings, name) || slices.Contains(st.GetsOwn, name)
-	case !s.class.db.analyzer.Inert(name):
-		return true
-	}
-	return st.Flags&effects.ReadsAnySetting != 0 || s.unseen(st) || slices.ContainsFunc(st.Gets, names)
+// compareNames holds a replay's statements against the catalog that is at hand.
+func (s *Session) compareNames() {
+	s.w.tenure.CompareNames(&s.w.basis, s.class.db.analyzer, func(schema string) bool {
+		path := s.class.db.orDefaultPath(s.searchPath())
+		return path == "" || s.leadsTo(path, schema)
+	})
 }
 
 // skipsCatalog reports whether a request that has had its replies need not wait for the catalog.
@@ -110,7 +95,7 @@ func (s *Session) skipsCatalog() bool {
 // basisHolds comes when a replay has had its replies. If it returns false, the session is waiting, or the transaction has failed.
 func (s *Session) basisHolds() bool {
 	w := s.w
-	if !w.owesComparison || s.skipsCatalog() {
+	if !w.tenure.OwesComparison() || s.skipsCatalog() {
 		return true
 	}
 	if s.awaitsSchema() {
@@ -121,45 +106,19 @@ func (s *Session) basisHolds() bool {
 		s.fail(failure.NotReplayed(cause))
 		return false
 	}
-	w.owesComparison = false
+	w.tenure.Compared()
 	return true
 }
 
 // awaitsSchema reports whether the refresh that noteBasis asked for is still to come, and then parks the session.
 func (s *Session) awaitsSchema() bool {
 	w := s.w
-	if w.comparisonRefresh == 0 {
+	if w.tenure.Refresh() == 0 {
 		return false
 	}
-	if w.refreshAfter = max(w.refreshAfter, w.comparisonRefresh); !s.r.catalogCurrent(s.class.db, w.comparisonRefresh) {
+	if w.refreshAfter = max(w.refreshAfter, w.tenure.Refresh()); !s.r.catalogCurrent(s.class.db, w.tenure.Refresh()) {
 		return s.awaitsCatalog()
 	}
 	w.refreshSince = 0
 	return false
-}
-
-// serverConfig follows the settings of one primary after another.
-type serverConfig struct {
-	values    control.ServerSettings
-	changes   uint64
-	changedAt map[string]uint64 // the count of changes when each setting last had one
-}
-
-func (c *serverConfig) take(now control.ServerSettings) {
-	if now == nil {
-		return
-	}
-	was := c.values
-	if c.values = now; was == nil {
-		c.changedAt = map[string]uint64{}
-		return
-	}
-	for _, settings := range [...]control.ServerSettings{was, now} {
-		for name := range settings {
-			if was[name] != now[name] {
-				c.changes++
-				c.changedAt[name] = c.changes
-			}
-		}
-	}
 }

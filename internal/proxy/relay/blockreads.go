@@ -81,7 +81,7 @@ func (s *Session) mayDelegate() bool {
 	case s.class.Replicas.Waiting() > s.class.Replicas.Open()*r.cfg.StackDepth: // the blocks must end, for their backends to move there
 	case w.status != wire.InBlock || w.backendBlock != asClients || w.open || w.pending > 0 || w.out.Len() > 0 || w.cancelled():
 	case w.snapshot || s.defaultsToSnapshot(s.class.snapshotDefault):
-	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || len(w.suspended) > 0:
+	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
 	case s.mayHaveOwnObjects() || s.doom != nil || w.params != nil || s.hasUnknown():
 	default:
 		return s.namesMeanTheSame() && r.now-w.reads.ranAt < s.withinIdleTimeout(longestAway)

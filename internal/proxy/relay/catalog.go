@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/control"
@@ -65,7 +66,7 @@ type database struct {
 	retyping   retyping
 	pins       pinHabits
 	freshPinAt time.Duration // see wouldLikeFresh
-	config     serverConfig
+	config     replay.ServerConfig
 	reloads    reloads
 	refreshes  schemawatch.Refreshes
 	replicas   schemawatch.Replicas
@@ -147,7 +148,7 @@ func (r *Relay) takeCatalog(db *database, a *effects.Analyzer, c control.Catalog
 		db.changedAt = c.ChangedAt
 		db.changes++
 	}
-	if db.config.take(c.Settings); first {
+	if db.config.Take(c.Settings); first {
 		db.replicas.Have = db.state()
 	} else {
 		r.endRenamedRoles(db, before)

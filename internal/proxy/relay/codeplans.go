@@ -100,7 +100,7 @@ func (s *Session) standingAspect(of aspect) uint64 {
 	if of == ofMoment {
 		return unknownChoice
 	}
-	return s.eagerSettings().aspects[of] + s.class.db.config.changes<<2 | 2
+	return s.eagerSettings().aspects[of] + s.class.db.config.Changes()<<2 | 2
 }
 
 // present is standingAspect after the transaction's changes.

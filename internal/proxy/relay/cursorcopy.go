@@ -12,6 +12,7 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -66,7 +67,7 @@ type cursorStore struct {
 
 // copyCursor follows statements that have just been sent.
 func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
-	if len(stmts) != 1 || !holdsCursor(&stmts[0]) || !s.mayCopyCursor(&stmts[0]) {
+	if len(stmts) != 1 || !tenure.HoldsCursor(&stmts[0]) || !s.mayCopyCursor(&stmts[0]) {
 		return
 	}
 	w := s.w

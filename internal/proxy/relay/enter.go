@@ -83,9 +83,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind)) {
 		return false
 	}
-	if w.sentAbove = r.frontier.Latest.Safe; w.heldAbove == 0 {
-		w.heldAbove = w.sentAbove
-	}
+	w.tenure.Entered(r.frontier.Latest.Safe)
 	if w.status != wire.Failed {
 		w.queried = w.queried || effects.AnyQuery(stmts)
 		s.sendBeforeStatements(stmts, bind)

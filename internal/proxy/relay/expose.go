@@ -123,7 +123,7 @@ func (s *Session) mayExposeCommit() bool {
 		if w.flags |= effects.Exposes | effects.Deferred; w.doubts.madeDeferrable {
 			kind.Skips = control.Unseen
 		}
-	case !w.mayHold || w.flags&effects.Writes == 0:
+	case !w.tenure.MayHoldCursor() || w.flags&effects.Writes == 0:
 		return true
 	}
 	return s.awaitExposure(&w.exposure, kind)

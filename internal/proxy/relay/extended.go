@@ -193,10 +193,12 @@ func (s *Session) bind(msg []byte) {
 			alias = keptStatement
 		}
 		bound.values = s.noteBound(st, q.Statements, msg)
-		s.foreseeSuspension(q.Statements, len(portalName) > 0, w.unread()[len(msg):])
+		if w.tenure.NeedsSightToBind(q.Statements, len(portalName) > 0, w.unread()[len(msg):]) {
+			s.askFacts(s.takeSight(&q.Statements[0]), 0)
+		}
 		s.note(q.Statements)
 		s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])
-		s.noteReplayedTypes(st)
+		w.tenure.BoundTypes(st.Types)
 		s.noteSample(q, st, body.Rest)
 		if len(name) == 0 && alias != keptStatement {
 			s.forward(msg)
@@ -381,7 +383,7 @@ func (s *Session) closeObject(msg []byte) {
 		if w.portals.remove(name); s.cursors != nil {
 			s.cursors.now = s.cursors.now.Without(string(name))
 		}
-		w.notePortalOver(string(name))
+		w.tenure.PortalOver(string(name))
 	}
 	if !remote {
 		s.answer(wire.CloseComplete)

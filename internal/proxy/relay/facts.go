@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -11,8 +12,6 @@ import (
 )
 
 // What a failover would need to know of an open transaction is asked in one statement, however much that is.
-// The xid is read after a first write that can only change or lock rows. If it has found none, the transaction
-// has no xid, and is still a read: it needs no marker and no wait for the standbys. See journal/own-statements.md.
 
 // sqlFacts has the statement for each set.
 var sqlFacts = func() (all [probe.AllFacts + 1]*session.Statement) {
@@ -25,16 +24,6 @@ var sqlFacts = func() (all [probe.AllFacts + 1]*session.Statement) {
 	}
 	return all
 }()
-
-// xidState is how far an attempt that does not know its xid has come in asking for it.
-type xidState uint8
-
-const (
-	xidUnasked xidState = iota
-	xidPutOff           // until the end of the request, whose one write so far allows that
-	xidAsked            // in the present request
-	xidNone             // the answer, and no write has been sent since
-)
 
 // askFacts sends the statement, if there is anything to ask.
 func (s *Session) askFacts(f probe.Facts, sequence uint32) {
@@ -69,7 +58,7 @@ func (s *Session) gotFacts(e expect, row *wire.Reader) {
 		case probe.Isolation:
 			s.gotIsolation(row.Value())
 		case probe.XID, probe.XIDIfAssigned:
-			w.gotXID(row.Value())
+			w.tenure.GotXID(row.Value())
 		case probe.StartTime:
 			w.values.Began(row.Value())
 		case probe.LoadedAt:
@@ -79,7 +68,7 @@ func (s *Session) gotFacts(e expect, row *wire.Reader) {
 				s.gotLoadedAt(at, nil)
 			}
 		case probe.Snapshot:
-			w.gotSnapshot(row.Value())
+			w.tenure.GotSnapshot(row.Value())
 		case probe.LastValue:
 			s.gotLastValue(e.oid, row) // with the SequenceState
 		}
@@ -99,79 +88,38 @@ func (w *work) owedIsolation() probe.Facts {
 func (s *Session) factsBefore(next []effects.Statement) (f probe.Facts) {
 	w := s.w
 	if s.needsXID(next) {
-		first := w.flags&effects.Writes == 0
-		if first {
-			w.changesAtWrite = int32(w.delta.Len())
-		}
-		if (first || w.xidState == xidNone) && !w.recovered && len(next) == 1 && s.onlyWritesRows(&next[0]) {
-			w.xidState = xidPutOff
-		} else {
-			f = w.askXID(probe.XID)
+		f = w.tenure.AskBefore(w.soFar(), !w.recovered && len(next) == 1 && w.tenure.OnlyWritesRows(s.inContext(&next[0])) && !w.stale && !w.distrust)
+	}
+	// A snapshot is asked ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
+	for i := 0; i < len(next) && !w.tenure.HasSight(); i++ {
+		if on, _ := w.tenure.DependencyOf(s.inContext(&next[i])); on == effects.OnOtherRows {
+			return f | s.takeSight(&next[0])
 		}
 	}
-	return f | s.snapshotFor(next)
+	return f
+}
+
+func (w *work) soFar() tenure.SoFar {
+	return tenure.SoFar{Flags: w.flags, Changes: w.delta.Len(), HeardSettings: w.own.has(heardSettings)}
 }
 
 // factsAfter returns what must be asked at the end of a request, apart from sequences.
 func (s *Session) factsAfter() probe.Facts {
-	switch w := s.w; {
-	case !s.needsXID(nil):
+	if !s.needsXID(nil) {
 		return 0
-	case w.xidState == xidPutOff && w.flags&(effects.ForceMarker|effects.Locks|lasting) == 0:
-		return w.askXID(probe.XIDIfAssigned)
-	default:
-		return w.askXID(probe.XID)
 	}
+	return s.w.tenure.AskAfter(s.w.soFar(), lasting)
 }
 
 // needsXID reports whether a write has been sent or is next, and a query would not take the snapshot too soon.
 func (s *Session) needsXID(next []effects.Statement) bool {
 	w := s.w
-	if w.xid != 0 || w.xidState == xidAsked {
+	if !w.tenure.LacksXID() {
 		return false
 	}
-	writes := w.flags&effects.Writes != 0 && w.xidState != xidNone
+	writes := w.tenure.MayHaveWritten(w.flags)
 	for i := range next {
-		writes = writes || s.flagsOf(&next[i])&effects.Writes != 0 || holdsRows(&next[i]) // which relies on its tables' locks
+		writes = writes || s.flagsOf(&next[i])&effects.Writes != 0 || tenure.HoldsRows(&next[i]) // which relies on its tables' locks
 	}
 	return writes && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || len(next) > 0 && effects.TakesSnapshot(&next[0]))
-}
-
-// onlyWritesRows reports whether a statement leaves the settings alone, raises no notice, and has done nothing if it got no xid.
-func (s *Session) onlyWritesRows(st *effects.Statement) bool {
-	const harmless = effects.Writes | effects.PrimaryOnly | effects.ForceMarker | effects.TransactionTime | effects.Deferred
-	on, _ := s.dependencyOf(st)
-	return st.Kind == effects.Plain && st.Flags&^harmless == 0 && !st.RunsCode && len(st.Sets) == 0 && !st.SetsAny && on == effects.OnOwnRows &&
-		!s.w.stale && !s.w.distrust && !s.unseen(st)
-}
-
-// askXID returns the facts of a first write.
-func (w *work) askXID(how probe.Facts) probe.Facts {
-	if w.xidState != xidPutOff {
-		w.changesAtWrite = int32(w.delta.Len())
-	}
-	if w.xidState = xidAsked; w.own.has(heardSettings) {
-		return how
-	}
-	return how | probe.StartTime | probe.SettingsHash
-}
-
-func (w *work) gotXID(xid []byte) {
-	if len(xid) == 8 {
-		w.xid = binary.BigEndian.Uint64(xid)
-	} else {
-		w.xidState, w.showsLocks = xidNone, w.showsLocks && w.weakest != effects.OnOwnRows
-	}
-}
-
-// awaitsXID reports whether the replies that are coming would show locks before their xid is known.
-func (t *tenure) awaitsXID() bool {
-	return t.xid == 0 && (t.xidState == xidPutOff || t.xidState == xidAsked)
-}
-
-// mayHaveXID follows a write that is being bound or executed.
-func (t *tenure) mayHaveXID() {
-	if t.xidState == xidNone {
-		t.xidState = xidUnasked
-	}
 }

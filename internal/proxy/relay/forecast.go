@@ -16,6 +16,12 @@ type forecast struct {
 	writes  uint64 // numbers those
 }
 
+// resting is an attempt's part.
+type resting struct {
+	firstResting *effects.Query // on tables that are known
+	writesBefore uint64
+}
+
 type barredShape struct{ database, shape, reason string }
 
 type watchedChange struct {
@@ -110,7 +116,7 @@ func (s *Session) foreseeChanges() {
 	if w.firstResting == nil || w.basis.Dependency() == effects.OnOwnRows {
 		return
 	}
-	for _, table := range w.tables.List() {
+	for _, table := range w.tenure.Tables() {
 		for _, change := range eachChange {
 			last := s.r.forecast.written[watchedChange{s.class.Database, table.OID, change & table.Changes &^ table.Guarded}]
 			if last != nil && (last.byOthers > w.writesBefore || last.own > w.writesBefore && last.pid != s.key.PID) {

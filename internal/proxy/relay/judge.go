@@ -424,7 +424,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 		w.opaque = w.opaque || st.Flags&effects.Opaque != 0 && !w.commit.Failed()
 		w.schema.add(&st)
 	}
-	w.sight.To = max(w.sight.To, 1) // it is too late to find out what they saw
+	w.tenure.MissedSight()
 	s.note(stmts)
 	s.noteSteering(stmts, nil, false)
 	s.noteRan(stmts, nil)

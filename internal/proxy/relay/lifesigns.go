@@ -124,7 +124,7 @@ func (s *Session) noteAlive() {
 		s.backend.life.answeredAt = s.r.now
 	}
 	if s.locks != nil || s.retakes != nil || s.hub != nil && s.pin == 0 {
-		s.backend.life.seen(s.w.sentAbove, 0)
+		s.backend.life.seen(s.w.tenure.SentAbove(), 0)
 	}
 }
 

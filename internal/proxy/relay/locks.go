@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
@@ -10,36 +9,6 @@ import (
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
-
-// A transaction whose client has been answered for a write is taken to hold locks.
-// Its replay may commit only if nobody else can have had them in between:
-//
-//   - It still had them where the old primary's history ends. The new primary's
-//     agent finds that in the log, by the transaction's xid.
-//   - No epoch has opened between that one and this.
-//   - It caught up with its client while the whole fleet sent nothing but replays.
-//
-// So it is never replayed on the primary on which it began.
-
-// tenure is what an attempt knows of its locks.
-type tenure struct {
-	dependencies
-	comparison
-	showsLocks     bool // its replies tell of a statement that may have taken some
-	offersLocks    bool // so do those that are set aside for its client, which may wait for a proof while more come
-	xid            uint64
-	xidState       xidState
-	changesAtWrite int32       // the length of its changes to the session, at its first write
-	sentAbove      control.LSN // the safe position when its latest statement was sent
-	heldAbove      control.LSN // the same, for the latest that has been answered
-
-	// An error frees the locks that were taken since the latest savepoint.
-	inFlight    bool // a statement has been sent since the last answer
-	takenSince  bool // there may be such locks, if all that has been sent succeeds
-	atRisk      bool // the client knows of some that an error could free
-	inSavepoint bool // one was open at the last answer, though its release may have been sent since
-	mayBeFreed  bool // such an error may have come, and the client will never hear of it
-}
 
 // turns is the relay's part in letting replays go first.
 type turns struct {
@@ -51,85 +20,43 @@ type turns struct {
 	yielding  bool // a client waits for the replays to be over
 }
 
-// gotWriteSettings takes their hash. The same text can store other values on a server that is configured otherwise.
+// gotWriteSettings takes their hash.
 func (s *Session) gotWriteSettings(hash []byte) {
 	if len(hash) != 8 {
 		return
 	}
 	s.w.own |= heardSettings
-	if cause := s.w.basis.WritesUnder([8]byte(hash), s.w.changesAtWrite); cause != "" {
+	if cause := s.w.tenure.WritesUnder(&s.w.basis, [8]byte(hash)); cause != "" {
 		s.fail(failure.NotReplayed(cause))
 	}
 }
 
-// noteSent follows a statement that is being executed.
-func (t *tenure) noteSent(st *effects.Statement, flags effects.Flags) {
-	if st.Kind == effects.Savepoint || st.Kind == effects.RollbackTo {
-		t.takenSince, t.atRisk = false, (t.atRisk || t.takenSince) && t.inFlight
-	} else if st.Kind == effects.Release {
-		t.takenSince, t.atRisk = true, true // an error now ends an outer savepoint, perhaps before the next answer
-	} else if flags&effects.Writes != 0 {
-		t.takenSince = true
-		t.mayHaveXID()
-	}
-	t.inFlight = true
-}
-
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.
-// An error leaves the risk as it was, since that answer may yet be withheld from the client.
 func (w *work) noteAnswered() {
 	w.displacement.answered()
-	if w.xidState != xidNone {
-		w.xidState = xidUnasked // an error may have skipped the question
-	}
-	if w.heldAbove, w.inFlight = w.sentAbove, false; w.backendStatus != wire.Failed {
-		w.atRisk, w.inSavepoint = w.takenSince, w.delta.HasSavepoint()
-	}
+	w.tenure.Answered(w.backendStatus == wire.Failed, &w.delta)
 }
 
-// noteReplyTo follows a reply to the client's statement. One that comes ahead of the first write tells of no lock.
+// noteReplyTo follows a reply to the client's statement.
 func (w *work) noteReplyTo(e *expect) {
 	w.displacement.noteReply(e)
-	harmless := len(e.fx) > 0 && !w.stale && !w.distrust && !e.fx[0].RunsCode && e.fx[0].Kind != effects.Execute &&
-		(e.fx[0].Flags&(effects.Writes|effects.Opaque|effects.Unparsed) == 0 || e.fx[0].IsNotify)
-	w.showsLocks = w.flags&effects.Writes != 0 && (w.showsLocks || !harmless) || w.weakest != effects.OnOwnRows && !w.read
+	w.tenure.Replied(e.fx, !w.stale && !w.distrust, w.flags, w.read)
 }
 
 // noteLocksShown follows output that a client has been given for the first time.
 func (s *Session) noteLocksShown() {
 	w := s.w
 	s.foreseeLoss()
-	if w.inFlight && w.takenSince { // by a Flush, or in the first part of a result
-		w.atRisk, w.inSavepoint = true, w.inSavepoint || w.delta.HasSavepoint()
-	}
-	switch {
-	case w.status == wire.Failed && w.out.Len() == 0 && w.basis.Locks() == replay.Locked && !w.delta.HasSavepoint():
-		w.basis.Freed()
-		w.showsLocks, w.offersLocks = false, false
-	case w.offersLocks:
-		w.basis.Answered(s.r.view.Epoch, w.weakest)
-	}
+	w.tenure.Shown(&w.basis, s.r.view.Epoch, w.status == wire.Failed && w.out.Len() == 0, &w.delta)
 }
 
 // doubtLocks follows the loss of the backend.
 func (s *Session) doubtLocks() {
 	if w := s.w; w.basis.Doubt(w.asRun()) {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
-		w.mayBeFreed = errorLost && w.atRisk && (w.inSavepoint || w.delta.HasSavepoint())
+		w.tenure.Lost(errorLost, &w.delta)
 		s.r.replays = append(s.r.replays, s)
 		s.r.tables.noteFirstRun(s)
-	}
-}
-
-// askAboutLocks adds the question to a doubt.
-func (s *Session) askAboutLocks(d *control.Doubt) {
-	if w := s.w; w.basis.Locks() == replay.Doubted {
-		d.XID, d.Held = w.xid, control.Position{Epoch: w.basis.LockEpoch(), LSN: w.heldAbove}
-		d.Sight, d.Savepoint = w.mustHaveSeen(), w.mayBeFreed
-		// A subtransaction that has only such locks has no xid, so the log does not show its end. Any commit may have had them.
-		if w.mayBeFreed && w.flags&effects.Locks != 0 {
-			d.Sight = control.Sight{To: min(w.heldAbove, cmp.Or(d.Sight.To, w.heldAbove)), Snapshot: d.Sight.Snapshot}
-		}
 	}
 }
 

@@ -44,7 +44,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		s.noteSequences(st)
 		w.holdings.note(st, s.escapesAnalysis(st))
 		if w.made.add(st); flags&effects.Writes != 0 {
-			w.mayHaveXID()
+			w.tenure.MayHaveXID()
 		}
 		w.made.anything = w.made.anything || flags&effects.Defines == effects.Defines
 		if w.flags |= flags; flags&effects.Opaque != 0 {
@@ -87,7 +87,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		st := &stmts[i]
 		w.holdings.copies.noteRun(st)
-		if w.noteSent(st, s.flagsOf(st)); w.skips(st) {
+		if w.tenure.Sent(st, s.flagsOf(st)); w.skips(st) {
 			continue
 		}
 		if body := s.executes(st); body != nil {

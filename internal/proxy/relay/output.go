@@ -31,7 +31,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
 			return
 		case untold:
-		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew && (midMessage || !w.awaitsXID()) || held >= holdBackUnproven):
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}
@@ -109,7 +109,7 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 		k.offered = k.now
 	}
 	s.w.awaited.offered = s.w.savepoint
-	if s.w.offersLocks = s.w.showsLocks; s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
+	if s.w.tenure.Offered(); s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
 	if s.w.pending > 0 {
@@ -158,7 +158,7 @@ func (s *Session) confirmedStatements() int {
 // matched; if not, the session is waiting for replies or has failed.
 func (s *Session) verified() bool {
 	w := s.w
-	if !w.journal.Verifying() && !w.owesComparison {
+	if !w.journal.Verifying() && !w.tenure.OwesComparison() {
 		return true
 	}
 	if s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {
@@ -180,7 +180,7 @@ func (s *Session) ready() {
 		s.told, w.params = w.params, nil
 	}
 	s.r.reserve(&w.reserved, 0)
-	w.lastRowsOwed = false
+	w.tenure.RequestAnswered()
 	if w.readyStatus() == wire.Idle {
 		w.portals = portals{}
 		s.deliver()

@@ -50,7 +50,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
 		facts = s.factsBefore(stmts)
 	}
-	if w.xidState != xidPutOff {
+	if !w.tenure.PutsOffXID() {
 		facts |= w.owedIsolation()
 	}
 	s.askFacts(facts, 0)

@@ -169,7 +169,7 @@ func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
 	if w.commit.Phase() == replay.InDoubt {
 		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
 	}
-	s.askAboutLocks(&doubt)
+	w.tenure.AskAboutLocks(&doubt, &w.basis, w.flags)
 	waiting, mayCommit := s.park(forVerdict), !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
 	s.fence(doubt, mayCommit, func(v control.Verdict, err error) {
 		if !waiting.valid() {
@@ -205,7 +205,7 @@ func (s *Session) freeze() {
 	if w.journal.Verifying() {
 		return // it knows what it did when the replay began
 	}
-	w.weighPortals()
+	w.tenure.WeighPortals(&w.basis, w.journal.Told(), w.commit.Ending() && w.asked == 0)
 	w.live, w.owed = w.clientsPlace()
 	w.known = s.statements.Changes(w.out.Told)
 }

@@ -46,7 +46,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 			w.sawRow = false
 			s.noteShown(e.fx)
 		}
-		w.notePortalOver(e.name)
+		w.tenure.PortalOver(e.name)
 		w.out.MarkTag(len(msg))
 		w.before = risks{w.flags, w.commit.Risk()}
 		w.noteCompleted(e, msg)

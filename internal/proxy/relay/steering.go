@@ -72,7 +72,7 @@ func (s *Session) sight() string {
 		return ""
 	}
 	login, known := s.class.loginValue("search_path")
-	if hash := db.config.values["search_path"]; !known && hash == defaultPathHash {
+	if hash := db.config.Values()["search_path"]; !known && hash == defaultPathHash {
 		login, known = defaultPath, true
 	} else if !known {
 		login, known = db.analyzer.ServerPath(hash)

@@ -42,7 +42,7 @@ func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []
 			}
 			db.noteUsedName(name)
 			own := hid && !slices.Contains(asked, name)
-			if _, configured := db.config.values[name]; runs && (own || foreign && !t.accountsFor(name, s)) &&
+			if _, configured := db.config.Values()[name]; runs && (own || foreign && !t.accountsFor(name, s)) &&
 				!configured && s.lacks(name) && !setsSurely(stmts[:i], name) && !s.beginsBySetting(stmts, i, bind, name) {
 				reads = append(reads, unaskedRead{name, own})
 			}

@@ -322,7 +322,7 @@ func (s *Session) wasGiven(shown shownSetting) bool {
 		return value == had || s.mayBeReal(name) && value == session.Shown(had) ||
 			session.SurelyMeans(had, value, shown.kind, shown.unit) || s.wasGreetedWith(shown, had)
 	}
-	configured, isConfigured := s.class.db.config.values[name]
+	configured, isConfigured := s.class.db.config.Values()[name]
 	switch first, hasFirst := s.class.loginValue(name); {
 	case name == "session_authorization":
 		return value == s.class.User

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -22,6 +23,14 @@ const keptStatement = session.ReservedPrefix + "kept"
 // defaultPath is PostgreSQL's own search_path. The server's is known only by its hashtextextended.
 const defaultPath, defaultPathHash = `"$user", public`, 7463518782477527009
 
+// orDefaultPath takes a session's search path, which is empty if it goes by the server's.
+func (db *database) orDefaultPath(path string) string {
+	if path == "" && db.config.Values()["search_path"] == defaultPathHash {
+		return defaultPath
+	}
+	return path
+}
+
 // asGenerating describes a statement at the cursor. text is nil if it is not the one that runs.
 func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index int, text, bind []byte) generated.Statement {
 	if body := s.executes(st); body != nil {
@@ -31,7 +40,7 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 	}
 	at := generated.Place{Message: s.w.pos + len(bind), Statement: index}
 	// A replay restarts a sequence again, and must then draw its values again too.
-	restarted := s.w.restarting != nil && len(st.Sequences) > 0
+	restarted := s.w.tenure.MayHaveRestarted() && len(st.Sequences) > 0
 	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !effects.IsBare(st) || restarted, Text: text, Bind: bind}
 }
 
@@ -86,7 +95,10 @@ func boundText(st *session.Statement) []byte {
 
 // noteBound is notePiece for a Bind.
 func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
-	if s.noteBoundTime(stmts, bind); len(stmts) != 1 || !s.notesValues(stmts) {
+	if len(stmts) == 1 && tenure.HeedsTime(&stmts[0]) && s.w.tenure.Bound(&stmts[0], parameters(bind), s.unseen(&stmts[0])) {
+		s.restOn(effects.OnChance, nil)
+	}
+	if len(stmts) != 1 || !s.notesValues(stmts) {
 		s.w.values.Skip()
 		return 0
 	}
@@ -139,10 +151,7 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 
 // knownPath returns the session's search path, with $user spelled out if it can be. It is empty if it is not known.
 func (s *Session) knownPath() string {
-	w, path := s.w, s.searchPath()
-	if path == "" && s.class.db.config.values["search_path"] == defaultPathHash {
-		path = defaultPath
-	}
+	w, path := s.w, s.class.db.orDefaultPath(s.searchPath())
 	_, hasRole := s.class.loginValue("role")
 	switch {
 	case w.delta.Touches(isPath) || s.mayHaveOwnObjects():

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -138,7 +139,8 @@ type attempt struct {
 	schema       schemaChange
 	made         made
 	displacement displacement
-	tenure
+	tenure       tenure.Tenure
+	resting
 	draws
 	introspection
 	lending

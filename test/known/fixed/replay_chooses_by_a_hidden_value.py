@@ -4,7 +4,7 @@ Steps: one block stores a parameter 'now', and deletes the row with the least ti
 showing it, and deletes the row of that number. The primary dies, and both commit. With CONTROL=1 there is no failover.
 Expected: each deletes the row that it first did, or gets 40001.
 Before: both commit, and delete another row.
-Cause: internal/proxy/relay/freshstores.go is not told of a stored parameter, and holds a setting only against writes that rest on other rows.
+Cause: internal/proxy/relay/tenure/freshstores.go is not told of a stored parameter, and holds a setting only against writes that rest on other rows.
 """
 
 import os
