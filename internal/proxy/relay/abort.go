@@ -34,7 +34,7 @@ func (s *Session) reset() {
 	w := s.w
 	w.ran = w.ran || w.executed && w.attempts > 0
 	if w.cancelled() {
-		w.cancelOwed = w.began // the cancel has hit only the attempt that is thrown away
+		w.cancelOwed = w.clock.Began() // the cancel has hit only the attempt that is thrown away
 	}
 
 	if s.undoDiscard(); w.journal.Told() { // the replay may not come as far
@@ -168,7 +168,8 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)
 	}
-	w.cursor, w.due = w.live, 0
+	w.cursor = w.live
+	w.clock.EndWait()
 	w.out.Discard()
 	if w.portals = w.portals.local(); s.cursors != nil {
 		s.cursors.now = s.cursors.told

@@ -46,7 +46,7 @@ func (s *Session) judgedAfterLoss() bool {
 		w.refreshAfterLoss = db.refreshes.Request(effects.Changes{}, names...)
 	}
 	current, late := r.catalogCurrent(db, w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.viewpoint())
-	if current && late == nil || r.now >= w.due {
+	if current && late == nil || r.now >= w.clock.Due() {
 		return true
 	}
 	waiting := s.park(forVerdict)

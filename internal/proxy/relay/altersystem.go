@@ -56,7 +56,7 @@ func (s *Session) carriedSettings() bool {
 	}
 
 	waiting := s.park(forTask)
-	r.world.Carry(w.alteredIn, s.holdLeft(), func(carried bool) {
+	r.world.Carry(w.alteredIn, s.timing().Left(), func(carried bool) {
 		if r.now = r.world.Now(); !waiting.valid() {
 			return
 		}

@@ -28,7 +28,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if w := s.w; w != nil && w.began != 0 && !w.skip && (s.midRequest || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
+	if w := s.w; w != nil && w.clock.Began() != 0 && !w.skip && (s.midRequest || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
 		s.cancel()
 	}
 	return true
@@ -78,33 +78,33 @@ func (s *Session) cancel() {
 	s.kept.touch()
 	switch w.cancelOwed = 0; {
 	case w.wait == forDelegate:
-		w.cancelOwed = w.began // see stoppedByCancel
+		w.cancelOwed = w.clock.Began() // see stoppedByCancel
 		w.reads.delegate.giveUp()
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
-		w.cancelOwed = w.began // it may have committed, or the backend is still on its earlier statements
+		w.cancelOwed = w.clock.Began() // it may have committed, or the backend is still on its earlier statements
 	case w.seat.limited() && w.pending > 0:
-		w.cancelOwed = w.began // it ends in a moment, or runs again
+		w.cancelOwed = w.clock.Began() // it ends in a moment, or runs again
 	case w.seat.followed():
-		w.cancelSent = w.began // it is too late, unless the backend is lost
+		w.cancelSent = w.clock.Began() // it is too late, unless the backend is lost
 	case w.joined > 0:
 		s.fail(failure.Canceled)
 	case w.pending > 0 && b != nil && b.queue.Front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
-		w.cancelSent = w.began
+		w.cancelSent = w.clock.Began()
 	case !w.started && w.wait == forRoom:
-		w.cancelOwed = w.began // its transaction may have committed, with only the Sync left to answer
+		w.cancelOwed = w.clock.Began() // its transaction may have committed, with only the Sync left to answer
 	case w.read, !w.started && w.wait != forInput:
 		s.fail(failure.Canceled)
 	case w.pending > 0 && b != nil:
-		w.cancelOwed = w.began // it is behind another session's commit
+		w.cancelOwed = w.clock.Began() // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(failure.Canceled)
 	case w.wait == forHub:
 		s.refuseSubscription(failure.Canceled)
 	case w.wait != forInput:
-		w.cancelOwed = w.began // see stoppedByCancel
+		w.cancelOwed = w.clock.Began() // see stoppedByCancel
 	}
 }
 
@@ -118,18 +118,18 @@ func (w *work) forgetLateCancel() {
 // missedSignal reports whether the request goes on although it was signalled. A server drops a signal that comes
 // between two statements, or overtakes one. Code that may trap a cancel gets only one.
 func (w *work) missedSignal() bool {
-	return w.began != 0 && w.cancelSent == w.began && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
+	return w.clock.Began() != 0 && w.cancelSent == w.clock.Began() && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
 }
 
 // cancelled reports whether the client has asked for the present request to stop. It is then never started afresh.
 func (w *work) cancelled() bool {
-	return w.began != 0 && (w.cancelOwed == w.began || w.cancelSent == w.began)
+	return w.clock.Began() != 0 && (w.cancelOwed == w.clock.Began() || w.cancelSent == w.clock.Began())
 }
 
 // stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
 func (s *Session) stoppedByCancel() bool {
 	w := s.w
-	if w.began == 0 || w.cancelOwed != w.began && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != alone) {
+	if w.clock.Began() == 0 || w.cancelOwed != w.clock.Began() && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != alone) {
 		return false
 	}
 	if s.caughtUp() {
@@ -172,7 +172,7 @@ func (b *Backend) signal() {
 func (b *Backend) signalCameEarly() {
 	if s := b.served(); s != nil && s.w != nil && !b.paused {
 		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.skip && w.asked > 0 {
-			w.cancelOwed = w.began
+			w.cancelOwed = w.clock.Began()
 		}
 	}
 }
@@ -185,7 +185,7 @@ func (b *Backend) signalFailed(err error) {
 	b.tainted = true // the signal may yet come
 	for _, s := range b.users {
 		if w := s.w; w != nil && w.cancelled() && !w.skip {
-			w.cancelOwed = w.began
+			w.cancelOwed = w.clock.Began()
 		}
 	}
 }
@@ -218,7 +218,7 @@ func (s *Session) outlastsCancel() bool {
 	}
 	w := s.w
 	if w.read && !w.callsCode {
-		return w.began != 0 && w.cancelSent == w.began
+		return w.clock.Began() != 0 && w.cancelSent == w.clock.Began()
 	}
 	return w.missedSignal() && w.asked > 0 && !w.copying && (w.read || w.seat == alone)
 }

@@ -79,7 +79,7 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 	a.Client.Start = at(s.since)
 	w, state := s.w, &a.State
 	if w != nil && s.midRequest {
-		state.State, state.Query, state.Start = "active", printable(w.running(), ascii), at(max(w.began, s.since))
+		state.State, state.Query, state.Start = "active", printable(w.running(), ascii), at(max(w.clock.Began(), s.since))
 		state.Change, state.Transaction = state.Start, state.Start
 		return a
 	}

@@ -181,7 +181,7 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 // seeksFresh reports whether only such a backend will do. One that it would merely like is not worth a login that fails.
 func (s *Session) seeksFresh() bool {
 	c := s.class
-	return s.compilesAnew || s.w.likesFresh && c.failedAt < s.w.began && c.planLogin().obstacle == ""
+	return s.compilesAnew || s.w.likesFresh && c.failedAt < s.w.clock.Began() && c.planLogin().obstacle == ""
 }
 
 // noteRetyped comes ahead of statements whose changes no catalog shows yet.

@@ -151,7 +151,9 @@ func (d *delegate) answer() bool {
 	s.r.counters.BlockReads++
 	w.values.Skip()
 	w.out.Add(d.reply[:len(d.reply)-len(readyAndIdle)])
-	s.noteMessage(wire.Execute)
+	if !w.journal.Verifying() {
+		s.carried.NoteMessage(wire.Execute, w.skip)
+	}
 	if read.bind == nil {
 		s.startQuery(read.request)
 		w.script.stop()

@@ -64,7 +64,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if s.askRound(); !w.journal.Verifying() {
-		w.due = 0
+		w.clock.EndWait()
 	}
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
@@ -114,9 +114,7 @@ func (s *Session) waitAtGate() {
 	if !w.started && s.pin == 0 {
 		s.release()
 	}
-	if w.due == 0 {
-		w.due = r.now + s.holdLeft()
-	} else if r.now >= w.due && !r.serving() { // its time has gone in another wait
+	if !s.timing().BeginWait() && r.now >= w.clock.Due() && !r.serving() { // its time has gone in another wait
 		s.timedOut()
 		return
 	}

@@ -105,6 +105,6 @@ func (r *Relay) resume() {
 	r.servingSince = r.now
 	r.sched.Resume(r.now)
 	r.gated = slices.DeleteFunc(r.gated, func(w waiter) bool { return !w.valid() })
-	slices.SortStableFunc(r.gated, func(a, b waiter) int { return cmp.Compare(a.s.w.began, b.s.w.began) })
+	slices.SortStableFunc(r.gated, func(a, b waiter) int { return cmp.Compare(a.s.w.clock.Began(), b.s.w.clock.Began()) })
 	r.openGate()
 }

@@ -100,10 +100,10 @@ type reprieve struct {
 // The client then gets that time back, though the transaction has lost its backend.
 func (s *Session) postponesIdleTimeout() bool {
 	w := s.w
-	if w.lastHold < s.r.cfg.Hold/100 {
+	if w.hold.Last() < s.r.cfg.Hold/100 {
 		return false
 	}
-	w.reprieve = reprieve{s.r.now + w.lastHold, s.readyAt}
+	w.reprieve = reprieve{s.r.now + w.hold.Last(), s.readyAt}
 	return true
 }
 

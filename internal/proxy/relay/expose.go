@@ -140,9 +140,7 @@ func (s *Session) awaitExposure(slot **exposure, kind control.Exposure) bool {
 		*slot = e
 	}
 	if e.used = e.granted; !e.granted {
-		if s.w.due == 0 {
-			s.w.due = s.r.now + s.holdLeft()
-		}
+		s.timing().BeginWait()
 		e.waiting = s.park(forPrimary)
 	}
 	return e.granted

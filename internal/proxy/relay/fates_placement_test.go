@@ -1,15 +1,17 @@
 package relay
 
 var placementFates = []fated{
-	{byItsParts, "queuing: waits arrivals; arrivals: latest; waits: waited earlier; placing: needs", ""},
+	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried; Client: preamble; quarantine: hold; arrivals: latest; waits: waited earlier; placing: needs", ""},
 	{summedUp, "seen: upTo reign", "seen primary"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
-	{summedUp, "arrivals: earlier request behind since until; batch: at size", "waitingSince backlog"},
+	{summedUp, "Client: heldAt; arrivals: earlier request behind since until; batch: at size", "waitingSince backlog"},
+	{summedUp, "Clock: began", "began"},
+	{derived, "Clock: due", "it is a reading of the process's own clock"},
 	{summedUp, "train: joined", "start live"},
 	{summedUp, "routing: read; quarantine: released", "doubt marked proven uncovered locking replied"},
 	{derived, `placing: likesFresh opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted; queuing: request alias servedFor; train:
 		joinable; routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
-	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; quarantine: heldAt lastHold holdFor waitedBefore vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
+	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; Hold: heldAt lastHold holdFor waitedBefore; quarantine: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, "blockReads: locked over changes ranAt decided delegate", "they steer a run that is over"},
 }

@@ -1,7 +1,7 @@
 package relay
 
 var protocolFates = []fated{
-	{byItsParts, `Session: preamble eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; cursor: script; portals: unnamed;
+	{byItsParts, `Session: eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; cursor: script; portals: unnamed;
 		txn: placing awaited live; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
 		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings; txn: madeEarlier`, ""},
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard doom midRequest partlyDone", ""},
@@ -13,17 +13,15 @@ var protocolFates = []fated{
 	{summedUp, "Session: client", "torn"},
 	{endsIt, "Session: listening cursors pin unjudged", ""},
 	{summedUp, "Session: locks bereft", "doom"},
-	{derived, "Session: r kept serial closed backend; work: index wait pumping since due reserved", "they are the process's own"},
+	{derived, "Session: r kept serial closed backend; work: index wait pumping since reserved", "they are the process's own"},
 	{derived, "Session: floor", "the successor's ticket is later than any of its commits"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
 	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns compilesAnew", "they speak of backends that are gone"},
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
-	{summedUp, "Session: heldAt", "waitingSince backlog"},
 	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},
 	{summedUp, "work: lost", "lost"},
 	{byItsParts, "work: reprieve", ""},
-	{summedUp, "work: began", "began"},
 	{summedUp, "work: cancelOwed cancelSent", "cancelled"},
 	{summedUp, "work: journal", "input restarts"},
 	{summedUp, "work: out; txn: owed; attempt: asked", "owed reply"},

@@ -69,7 +69,7 @@ func (b *Backend) Fit(s *Session) fitness {
 		return use
 	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
 		b.temp.showsTo(s), n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
-		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.began):
+		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.clock.Began()):
 		return replace
 	case b.soiledBy != nil && b.soiledBy != s:
 		return reset

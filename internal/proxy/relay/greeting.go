@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"strings"
@@ -33,7 +32,7 @@ func (s *Session) greet() {
 		return
 	}
 	r, w, c := s.r, s.w, s.class
-	w.began = cmp.Or(w.began, r.now)
+	w.clock.Awaited(r.now)
 	s.inherit(c.bequest)
 	s.completeDateStyle()
 	s.cleanApplicationName()
@@ -59,7 +58,9 @@ func (s *Session) greet() {
 		s.release()
 	}
 	s.endJournal()
-	s.told, s.greeted, w.params, w.due, w.began = w.params, w.params, nil, 0, 0
+	s.told, s.greeted, w.params = w.params, w.params, nil
+	w.clock.EndWait()
+	w.clock.Answered()
 	m := s.told.AppendChanges(r.scratch[:0], nil)
 	start := len(m)
 	m = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.Begin(m, wire.BackendKeyData), s.key.PID), s.key.Secret)

@@ -2,8 +2,8 @@ package relay
 
 import (
 	"slices"
-	"time"
 
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 )
@@ -15,19 +15,16 @@ import (
 
 // quarantine is an attempt's wait for such a proof.
 type quarantine struct {
-	heldAt       time.Duration // since when the client has waited; zero if it does not
-	holdFor      time.Duration // what was left of its limit then
-	lastHold     time.Duration // how long its latest output was held
-	waitedBefore bool          // it had had a long wait by then
-	vouchedBy    control.Round // the one that was asked for with its latest request
-	owesRound    bool          // none was; see askRound
-	released     *Backend      // on which it finished, if it has
+	hold      deadline.Hold
+	vouchedBy control.Round // the one that was asked for with its latest request
+	owesRound bool          // none was; see askRound
+	released  *Backend      // on which it finished, if it has
 }
 
 // heard notes that output for the client has come from the session's backend.
 func (s *Session) heard() {
 	w, frontier := s.w, &s.r.frontier
-	if w.lastHold = 0; !w.replica {
+	if w.hold.Heard(); !w.replica {
 		s.sawPrimary()
 	}
 	if w.replica || w.owesRound || frontier.Holds(s.r.now) {
@@ -69,9 +66,8 @@ func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket 
 // askProof has releaseProven called once all that the session has heard by now may be proven.
 func (s *Session) askProof() {
 	r, w := s.r, s.w
-	if s.askOwedRound(); w.heldAt == 0 {
-		w.heldAt, w.holdFor = r.now, s.holdLeft()
-		if w.waitedBefore = s.waitedSoFar() >= r.longWait(); !w.replica {
+	if s.askOwedRound(); !w.hold.Waiting() {
+		if w.hold.Begin(s.timing()); !w.replica {
 			r.counters.Held++
 		}
 	}
@@ -110,10 +106,7 @@ func (s *Session) releaseProven() {
 	if !proven {
 		return
 	}
-	if w.heldAt != 0 {
-		w.lastHold = s.r.now - w.heldAt
-	}
-	if w.heldAt = 0; w.replica {
+	if w.hold.Proven(s.r.now); w.replica {
 		s.sawUpTo(shown)
 	} else {
 		s.sawPrimary() // it may not have been flushed when it came
@@ -140,18 +133,6 @@ func (s *Session) outlivedEpoch() {
 	} else {
 		s.rerun()
 	}
-}
-
-// proofDue is when a client that waits for the quorum must be refused.
-func (s *Session) proofDue() time.Duration { return s.heldSince() + s.w.holdFor }
-
-// heldSince is when a hold's time began to run. Like a commit on the server, a reply waits for
-// as long as the quorum makes progress, unless the proxy had already kept its request waiting.
-func (s *Session) heldSince() time.Duration {
-	if w := s.w; w.waitedBefore {
-		return w.heldAt
-	}
-	return max(s.w.heldAt, s.r.frontier.Advanced())
 }
 
 // sources says where the replies came from that have been held since the last answer.

@@ -318,7 +318,7 @@ func TestLosingItsBackendGivesAHeldReplyNoMoreTime(t *testing.T) {
 		w.wait(20 * time.Millisecond)
 		hog.s.Closed()
 		w.wait(time.Second)
-		w.want("it is held", c.s.w.heldAt != 0, true)
+		w.want("it is held", c.s.w.hold.Waiting(), true)
 		w.crash()
 		w.announce()
 		w.wait(4700 * time.Millisecond)

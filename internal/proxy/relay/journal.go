@@ -73,6 +73,6 @@ func (s *Session) endJournal() {
 	s.keepMade()
 	s.keepLocks()
 	s.noteHabits(w.delta.Made, true)
-	w.waits.endTransaction(s.r.cfg.Hold / 100)
+	w.clock.EndTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}
 }

@@ -307,7 +307,7 @@ func (s *Session) awaitsCatalog() bool {
 	switch waited := r.now - w.refreshSince; {
 	case !r.serving() && w.refreshAfter == 0 && waited >= lapse:
 		return false
-	case waited >= max(lapse, s.holdLeft()/2):
+	case waited >= max(lapse, s.timing().Left()/2):
 		s.backend.lose(nil)
 	default:
 		r.rejudging = append(r.rejudging, s.park(forTask))

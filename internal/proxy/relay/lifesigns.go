@@ -217,7 +217,7 @@ func (s *Session) heardFromLocks() bool {
 	case s.locks == nil && s.pin&(session.AdvisoryLocks|session.Unnamed) == 0, s.partlyDone:
 		return true
 	case s.lacksLocks(): // its claim has a time limit
-	case b == nil, b.life.answeredAt >= s.w.began:
+	case b == nil, b.life.answeredAt >= s.w.clock.Began():
 		return true
 	case b.queue.Len() == 0 && b.cancels == 0:
 		b.sendPing(syncMessage)
@@ -228,7 +228,7 @@ func (s *Session) heardFromLocks() bool {
 
 // checkSignOfLife is part of the sweep, for a session that waits there.
 func (s *Session) checkSignOfLife(elapsed time.Duration) {
-	if r, b := s.r, s.backend; b != nil && b.queue.Len() > 0 && !r.serving() && s.noteWait(elapsed) >= r.holdLimit() {
+	if b := s.backend; b != nil && b.queue.Len() > 0 && s.timing().OutageOutlasts(elapsed) {
 		b.lose(nil)
 	} else {
 		s.wake()

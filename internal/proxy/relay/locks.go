@@ -62,7 +62,7 @@ func (s *Session) doubtLocks() {
 
 // caughtUpWithClient follows the last match of a replay.
 func (s *Session) caughtUpWithClient() {
-	if s.w.due = 0; s.w.basis.Locks() == replay.Regaining && s.w.caughtUp == 0 {
+	if s.w.clock.EndWait(); s.w.basis.Locks() == replay.Regaining && s.w.caughtUp == 0 {
 		s.w.caughtUp = s.r.frontier.Ticket()
 	}
 }
@@ -77,7 +77,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return false
 	case !w.block && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
 		return false
-	case w.began != 0 && !r.yielding:
+	case w.clock.Began() != 0 && !r.yielding:
 		r.yielding = true
 		r.frontier.Ticket()
 	}

@@ -139,7 +139,7 @@ func (s *Session) checkNews(elapsed time.Duration) {
 		return
 	}
 	waited := r.now - w.since
-	overdue := waited >= r.holdLimit() || !r.serving() && s.noteWait(elapsed) >= r.holdLimit() && waited >= r.cfg.Hold/40
+	overdue := waited >= r.holdLimit() || s.timing().OutageOutlasts(elapsed) && waited >= r.cfg.Hold/40
 	switch {
 	case w.requestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
 		l.excused = true

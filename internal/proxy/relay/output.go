@@ -198,12 +198,13 @@ func (s *Session) ready() {
 		s.diverged() // the first run's output ended here
 	}
 	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
-		w.due, w.answeredTo = 0, w.pos
+		w.clock.EndWait()
+		w.answeredTo = w.pos
 		s.r.counters.Requests++
-		if w.began > 0 {
-			s.r.counters.Latency.add(s.r.now - w.began)
+		if w.clock.Began() > 0 {
+			s.r.counters.Latency.add(s.r.now - w.clock.Began())
 			s.keepPlace()
-			w.began = 0
+			w.clock.Answered()
 		}
 	}
 	s.readyAt = s.r.now

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 
 	"holdfast/internal/proxy/pool"
@@ -36,10 +35,10 @@ func (s *Session) ask(req pool.Request) {
 	case w.lone:
 		req.Kind = pool.ShortWrite
 	}
-	if w.began != 0 && w.began != w.servedFor { // a request's later transactions queue afresh
-		req.Place = r.sched.Place(w.began, s.place, s.readyAt)
+	if w.clock.Began() != 0 && w.clock.Began() != w.servedFor { // a request's later transactions queue afresh
+		req.Place = r.sched.Place(w.clock.Began(), s.place, s.readyAt)
 	}
-	if s.waitedToPrepare() > 0 && w.began != w.servedFor { // it is the second half of a statement
+	if s.timing().WaitedToPrepare() > 0 && w.clock.Began() != w.servedFor { // it is the second half of a statement
 		req.Place, req.Begun = min(req.Place, s.place), true
 	}
 	req.Begun = req.Begun || s.partlyDone || s.serves != nil || w.journal.Verifying()
@@ -87,8 +86,8 @@ func (s *Session) boundAlias() string {
 // keepPlace notes the end of a request, before readyAt does.
 func (s *Session) keepPlace() {
 	r, w := s.r, s.w
-	s.preamble.end(r.now-cmp.Or(w.began, r.now), r.cfg.Hold/2)
-	if s.place = r.sched.Place(w.began, s.place, s.readyAt); w.servedFor == w.began && w.request.Line == &s.class.Primary {
+	s.carried.EndRequest(&w.clock, r.now, r.cfg.Hold)
+	if s.place = r.sched.Place(w.clock.Began(), s.place, s.readyAt); w.servedFor == w.clock.Began() && w.request.Line == &s.class.Primary {
 		s.place = pool.AfterTurn(s.place, r.now)
 	}
 }
@@ -174,7 +173,7 @@ func (r *Relay) grant(s *Session, b *Backend) {
 func (r *Relay) attach(s *Session, b *Backend, at seat) {
 	w := s.w
 	b.users, b.lastUser = append(b.users, s), s
-	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.began
+	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.clock.Began()
 	r.counters.Waited += r.now - w.since
 	if len(w.needs.unset) > 0 {
 		b.keptFrom = w.needs.unset

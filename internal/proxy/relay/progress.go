@@ -86,12 +86,12 @@ type place struct {
 }
 
 func (p *progress) append(dst []byte) []byte {
-	backlogged, silent := !p.backlog.outageAt.IsZero(), !p.silentAt.IsZero()
+	backlogged, silent := !p.backlog.Empty(), !p.silentAt.IsZero()
 	dst = checkpoint.AppendFlags(dst, p.active, p.midRequest, p.partlyDone, p.torn, p.cut, p.restarts, p.owed, p.untold, p.failedBefore,
 		p.ran, p.acted, p.unmarked, p.cancelled, p.marked, p.proven, p.uncovered, p.replied, p.rolledBack, p.debts.changed, p.debts.setBack, p.debts.met, p.locking, p.unwatched,
 		p.onlyOutside, p.sentWhole, len(p.computed) > 0, p.forgotDraws, p.goesOn, p.onlyRead, backlogged, silent)
 	if dst = appendError(dst, p.doom); !p.active {
-		return appendTime(dst, p.idleSince)
+		return checkpoint.AppendTime(dst, p.idleSince)
 	}
 	if dst = p.live.append(appendError(append(dst, p.crashes, p.reruns), p.lost)); p.restarts {
 		dst = p.start.append(dst)
@@ -110,14 +110,14 @@ func (p *progress) append(dst []byte) []byte {
 	if dst = p.debts.append(dst); p.locking && !p.mayCommit() {
 		dst = appendDoubt(dst, &p.doubt)
 	}
-	if dst = appendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince); len(p.computed) > 0 {
+	if dst = checkpoint.AppendTime(checkpoint.AppendBytes(p.times.append(dst), p.parameters), p.idleSince); len(p.computed) > 0 {
 		dst = checkpoint.AppendTexts(dst, p.computed)
 	}
 	if backlogged {
-		dst = p.backlog.append(dst)
+		dst = p.backlog.Append(dst)
 	}
 	if silent {
-		dst = appendTime(dst, p.silentAt)
+		dst = checkpoint.AppendTime(dst, p.silentAt)
 	}
 	return dst
 }
@@ -148,16 +148,16 @@ func (p *progress) read(r *checkpoint.Reader) {
 		p.readWork(r)
 	}
 	if r.More() { // as below
-		p.idleSince = readTime(r)
+		p.idleSince = r.Time()
 	}
 	if computes {
 		p.computed = r.Texts()
 	}
 	if backlogged {
-		p.backlog.read(r)
+		p.backlog.Read(r)
 	}
 	if silent {
-		p.silentAt = readTime(r)
+		p.silentAt = r.Time()
 	}
 }
 

@@ -119,9 +119,9 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	s.freeze()
 	if s.doubtLocks(); b.replica {
-		s.noteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
+		s.timing().NoteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
 	}
-	s.limitRecovery()
+	s.timing().LimitRecovery(w.owesClient(), &w.hold)
 	if !b.replica && s.mayHaveWrittenUnmarked() {
 		w.commit.Run(replay.Risk{Reach: replay.Itself})
 	}
@@ -134,7 +134,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.heldAt != 0 || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
+	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
@@ -270,7 +270,7 @@ func (s *Session) barToReplay() *wire.Error {
 		return nil
 	case cause == replay.NoMemory:
 		return s.r.errNoMemory()
-	case cause == replay.LocksLost && s.r.now >= w.due && !w.clientIdle():
+	case cause == replay.LocksLost && s.r.now >= w.clock.Due() && !w.clientIdle():
 		return failure.NoPrimary // to ask about them
 	default:
 		return failure.NotReplayed(cause)

@@ -298,7 +298,7 @@ func (r *Relay) Turn() time.Duration {
 	if r.now >= r.nextSweep {
 		elapsed := r.now - (r.nextSweep - sweepEvery)
 		r.nextSweep = r.now + sweepEvery
-		r.starvation.note(elapsed, r.now)
+		r.starvation.Note(elapsed, sweepEvery, r.now)
 		r.sweep(elapsed)
 	}
 	if len(r.rounds.withholding) > 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -137,7 +138,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 		w.params = in.standing
 	}
 	if s.startKeeping(); s.kept != nil {
-		s.kept.heir, s.kept.idleSince = h, r.onOwnClock(h.idleSince)
+		s.kept.heir, s.kept.idleSince = h, deadline.OnOwnClock(r.world, h.idleSince)
 	}
 	if s.statements.Redo(in.untold); h.forgotDraws {
 		s.sequences = nil
@@ -145,9 +146,9 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
 	inheritLoss(s, h.doom)
 	s.goTo(&h.live, len(in.input), &h.times)
-	h.backlog.restore(s, in.inputAt)
+	h.backlog.Restore(s.timing(), r.world, in.inputAt)
 	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay
-		w.began, s.preamble.whole = r.now, h.midRequest // its messages so far are not seen again
+		s.timing().Adopt(h.midRequest)
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
 	w.lost, w.untold, w.failedBefore = h.lost, h.untold, h.failedBefore
@@ -159,7 +160,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if !s.closed {
 		s.adoptRequest(h)
 		s.takeEarlyCancel()
-		w.due = r.now + r.timeForVerdict(h.adoption.waited)
+		w.clock.WaitUntil(r.now + r.timeForVerdict(h.adoption.waited))
 		s.guarded(func() { s.judgeInherited(h) })
 	}
 	return nil
@@ -284,7 +285,7 @@ func (s *Session) replyInherited(h *heir) {
 	}
 	s.leaveBlock(false)
 	s.endJournal()
-	w.due = 0
+	w.clock.EndWait()
 	s.wake()
 }
 
@@ -301,10 +302,12 @@ func (s *Session) restartInherited(h *heir) {
 	if h.ran {
 		s.r.counters.Reruns++
 	}
-	w.txn, w.attempt, w.due = txn{}, attempt{}, 0
+	w.txn, w.attempt = txn{}, attempt{}
+	w.clock.EndWait()
 	w.drawn, w.unmarked, w.sentWhole, w.recovered = h.drawn, h.unmarked, h.sentWhole || h.marked, h.unmarked // see checkTerms
 	if len(w.unread()) == 0 && !w.script.active {
-		w.began, h.refusal, h.crashes, h.reruns = 0, nil, 0, 0
+		w.clock.Answered()
+		h.refusal, h.crashes, h.reruns = nil, 0, 0
 	}
 	s.wake()
 }

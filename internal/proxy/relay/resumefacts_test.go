@@ -58,7 +58,7 @@ func TestACancelWaitsForItsSessionToArrive(t *testing.T) {
 	for _, request := range bothProtocols {
 		for after, want := range map[time.Duration]string{time.Millisecond: failure.CodeCanceled, -time.Millisecond: ""} {
 			cancel := func(c *keptClient) {
-				began := c.s.w.began
+				began := c.s.w.clock.Began()
 				c.w.now += time.Second
 				c.inherit(func(in *Inherited) { c.w.relay.CancelBegunBy(in.Key, began+after) })
 			}
@@ -103,7 +103,9 @@ func TestTheTimeBeforeAnOutageCountsAcrossWorkers(t *testing.T) {
 		w.wait(hold)
 		w.crash()
 		c.s.Receive(request)
-		c.s.w.began -= hold * 35 / 100 // as if it had been running
+		began := c.s.w.clock.Began() - hold*35/100 // as if it had been running
+		c.s.w.clock.Answered()
+		c.s.w.clock.Awaited(began)
 		w.wait(hold * 12 / 100)
 		c.checkpoint()
 		c.inherit()

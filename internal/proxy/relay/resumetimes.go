@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/deadline"
 )
 
 // A request's limits, and a block's, run on across a change of worker.
@@ -14,41 +15,22 @@ type times struct {
 	blockAt time.Time
 	// waitingSince is when the request's waits would have begun, had they come all together and lasted until now.
 	waitingSince time.Time
-	backlog      backlog // of the requests behind it
+	backlog      deadline.Backlog // of the requests behind it
 }
 
 func (t *times) all() [3]*time.Time { return [...]*time.Time{&t.began, &t.blockAt, &t.waitingSince} }
 
 func (t *times) append(dst []byte) []byte {
 	for _, at := range t.all() {
-		dst = appendTime(dst, *at)
+		dst = checkpoint.AppendTime(dst, *at)
 	}
 	return dst
 }
 
 func (t *times) read(r *checkpoint.Reader) {
 	for _, at := range t.all() {
-		*at = readTime(r)
+		*at = r.Time()
 	}
-}
-
-func appendTime(dst []byte, at time.Time) []byte {
-	return checkpoint.AppendUint(dst, max(0, at.UnixMicro()))
-}
-
-func readTime(r *checkpoint.Reader) time.Time {
-	if n := r.Uint(); n != 0 {
-		return time.UnixMicro(int64(n))
-	}
-	return time.Time{}
-}
-
-// onOwnClock turns one of the times into a reading of World.Now, which may be before the process began.
-func (r *Relay) onOwnClock(at time.Time) time.Duration {
-	if at.IsZero() {
-		return 0
-	}
-	return r.world.Now() - max(0, r.world.Clock().Sub(at))
 }
 
 // idleFrom takes the moment since which this worker has seen the session idle, and returns the true one.
@@ -68,50 +50,47 @@ func (s *Session) noteIdleness(p *progress) {
 
 // adoption is what a request has behind it when this worker gets it.
 type adoption struct {
-	request time.Duration // its value of work.began
+	request time.Duration // its value of Clock.Began
 	began   time.Duration // when it truly did, which may be before this process
 	waited  time.Duration
 	// ifOutage takes the place of waited if this worker finds no primary, since the last may not have lived to notice that.
 	ifOutage time.Duration
 }
 
-// countOutage is part of the sweep. As in outageStart, that is for an outage that turns out to be long.
+// countOutage is part of the sweep. As in deadline.Request.OutageStart, that is for an outage that turns out to be long.
 func (a *adoption) countOutage(s *Session) {
 	r, w := s.r, s.w
 	here := r.now - a.request
-	if a.request != w.began || a.ifOutage <= a.waited || r.serving() || r.frontier.KeptUp() > a.request || here < r.longWait() || here+a.waited < 2*r.longWait() {
+	if a.request != w.clock.Began() || a.ifOutage <= a.waited || r.serving() || r.frontier.KeptUp() > a.request || here < r.longWait() || here+a.waited < 2*r.longWait() {
 		return
 	}
-	w.arrivals.lengthen(a.ifOutage - a.waited)
+	w.clock.LengthenOutage(a.ifOutage - a.waited)
 	if a.waited = a.ifOutage; s.judgesInherited() {
-		w.due = min(w.due, a.request+r.timeForVerdict(a.waited))
+		w.clock.Shorten(a.request + r.timeForVerdict(a.waited))
 	}
 }
 
 // adopted is that for the present request.
 func (s *Session) adopted() adoption {
-	if k := s.kept; k != nil && k.heir != nil && k.heir.adoption.request == s.w.began {
+	if k := s.kept; k != nil && k.heir != nil && k.heir.adoption.request == s.w.clock.Began() {
 		return k.heir.adoption
 	}
-	return adoption{began: s.w.began}
+	return adoption{began: s.w.clock.Began()}
 }
 
-// waitStep is by how much a checkpoint may be behind with a request's waits.
-func (r *Relay) waitStep() time.Duration { return r.cfg.Hold / 40 }
-
-// waitedByNow takes in an outage that noteWait has yet to count.
+// waitedByNow takes in an outage that NoteWait has yet to count.
 func (s *Session) waitedByNow() time.Duration {
 	switch {
-	case s.w.began == 0:
+	case s.w.clock.Began() == 0:
 		return 0
 	case s.r.serving():
-		return s.waitedSoFar()
+		return s.timing().Waited()
 	}
-	start := s.outageStart()
+	start := s.timing().OutageStart()
 	if s.backend == nil { // a successor could not tell when this outage has become a long one
-		start = s.longOutageStart()
+		start = s.timing().LongOutageStart()
 	}
-	return max(s.waitedSoFar(), s.adopted().waited+s.r.now-start)
+	return max(s.timing().Waited(), s.adopted().waited+s.r.now-start)
 }
 
 // followWait is part of the sweep. A checkpoint of a request that waits is so recent that all the time since is the proxy's absence.
@@ -119,18 +98,18 @@ func (s *Session) followWait(elapsed time.Duration) {
 	if k := s.kept; k != nil && k.heir != nil {
 		k.heir.adoption.countOutage(s)
 	}
-	if now, step := s.r.now, s.r.waitStep(); s.kept != nil && now/step != (now-elapsed)/step && s.waitedByNow() >= step {
+	if now, step := s.r.now, s.r.limits().Step(); s.kept != nil && now/step != (now-elapsed)/step && s.waitedByNow() >= step {
 		s.kept.touch()
 	}
 }
 
 func (s *Session) noteTimes(t *times) {
 	r, w := s.r, s.w
-	if s.noteWaits(t); w.began == 0 && !w.block {
+	if s.noteWaits(t); w.clock.Began() == 0 && !w.block {
 		return
 	}
 	clock, now := r.world.Clock(), r.world.Now()
-	if w.began != 0 {
+	if w.clock.Began() != 0 {
 		t.began = clock.Add(s.adopted().began - now)
 	}
 	if w.block && w.blockAt != 0 {
@@ -141,9 +120,9 @@ func (s *Session) noteTimes(t *times) {
 // noteWaits leaves out a brief wait, unless workers that die in a row could each add one.
 func (s *Session) noteWaits(t *times) {
 	r, w := s.r, s.w
-	lasts := w.began != 0 && (s.judgesInherited() || w.wait == forPrimary && !r.serving() && !r.isPaused(s.class.db))
+	lasts := w.clock.Began() != 0 && (s.judgesInherited() || w.wait == forPrimary && !r.serving() && !r.isPaused(s.class.db))
 	waited := s.waitedByNow()
-	if t.backlog = backlogOf(s, waited); lasts || waited >= r.waitStep() {
+	if t.backlog = s.timing().Backlog(r.world, waited); lasts || waited >= r.limits().Step() {
 		t.waitingSince = r.world.Clock().Add(-waited)
 	}
 }
@@ -153,24 +132,24 @@ func (s *Session) adoptRequest(h *heir) {
 	r, w := s.r, s.w
 	var behind time.Duration
 	if !h.midRequest {
-		behind = h.backlog.adoptNext(s)
+		behind = h.backlog.AdoptNext(&w.clock, w.unread(), r.now)
 	}
-	if w.began == 0 {
+	if w.clock.Began() == 0 {
 		return
 	}
 	clock := r.world.Clock()
-	if h.adoption = (adoption{request: w.began, began: w.began, waited: behind}); !h.began.IsZero() {
-		h.adoption.began = min(w.began, r.world.Now()-clock.Sub(h.began))
+	if h.adoption = (adoption{request: w.clock.Began(), began: w.clock.Began(), waited: behind}); !h.began.IsZero() {
+		h.adoption.began = min(w.clock.Began(), r.world.Now()-clock.Sub(h.began))
 	}
 	if !h.waitingSince.IsZero() {
 		h.adoption.waited = max(behind, clock.Sub(h.waitingSince))
 	}
-	a, age := &h.adoption, w.began-h.adoption.began
+	a, age := &h.adoption, w.clock.Began()-h.adoption.began
 	if a.ifOutage = max(a.waited, min(age, clock.Sub(h.silentAt))); age-a.ifOutage < r.cfg.Hold/2 { // it was not long by itself
 		a.ifOutage = age
 	}
 	if h.cancelled {
-		w.cancelOwed = w.began
+		w.cancelOwed = w.clock.Began()
 	}
 }
 

@@ -339,7 +339,7 @@ func (s *Session) awaitsClaim() bool {
 	if s.locks == nil || s.locks.claim == nil || s.locks.claim.stage == granted {
 		return false
 	}
-	if s.r.now >= s.w.due {
+	if s.r.now >= s.w.clock.Due() {
 		s.locks.claim.forfeit()
 		return false
 	}

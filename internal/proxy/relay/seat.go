@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/effects"
 )
@@ -28,9 +29,8 @@ func (at seat) followed() bool { return at == leadsWrites || at == leadsCommit }
 type queuing struct {
 	request   pool.Request  // its latest
 	alias     string        // of the statement that this binds, if any
-	servedFor time.Duration // the value of began when it last got a backend
-	waits     waits
-	arrivals  arrivals
+	servedFor time.Duration // when the request began that last got a backend
+	clock     deadline.Clock
 }
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/route"
@@ -31,9 +32,8 @@ type Session struct {
 	since   time.Duration
 	readyAt time.Duration // when its latest request ended
 	place   time.Duration // since when its client is taken to have waited for that
-	heldAt  time.Duration // since when its input may have waited in the socket, or zero
 
-	preamble preamble
+	carried deadline.Client
 
 	startup    session.Settings // what RESET returns to
 	settings   session.Settings // as of the last transaction's end
@@ -129,13 +129,13 @@ func (s *Session) Receive(p []byte) {
 		s.activate()
 	}
 	w := s.w
-	if s.noteArrival(len(p)); w.copying {
+	if s.timing().NoteArrival(len(p), len(w.unread())); w.copying {
 		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
 	} else {
 		w.journal.Take(p, !w.refersToInput())
 	}
-	if w.began == 0 && (w.wait != forInput || w.journal.Verifying()) {
-		w.began = s.r.now // it waits for a replay
+	if w.wait != forInput || w.journal.Verifying() {
+		w.clock.Awaited(s.r.now) // it waits for a replay
 	}
 	if w.wait == forInput {
 		s.wake()
@@ -231,8 +231,11 @@ func (s *Session) runSteps() {
 // throttle stops reading from a client who is far ahead of the server.
 func (s *Session) throttle() {
 	stop := s.w.wait != forInput && len(s.w.unread()) > highWater
-	s.client.Throttle(stop)
-	s.noteHeld(stop)
+	if s.client.Throttle(stop); stop {
+		s.carried.StoppedReading(s.r.now)
+	} else {
+		s.carried.ReadsOn(s.client.Link(), &s.r.frontier, s.r.now)
+	}
 }
 
 // step makes progress or parks the session. It takes a message off the input
@@ -296,8 +299,8 @@ func (s *Session) handle(msg []byte) {
 	case w.pending == 0 && s.client.Buffered() > highWater:
 		s.park(forRoom)
 	default:
-		if s.midRequest = true; w.began == 0 && !w.journal.Verifying() {
-			s.beginRequest()
+		if s.midRequest = true; w.clock.Began() == 0 && !w.journal.Verifying() {
+			s.timing().Begin(len(w.unread()))
 		}
 		if s.awaitsDelegate(msg) {
 			return
@@ -309,7 +312,9 @@ func (s *Session) handle(msg []byte) {
 }
 
 func (s *Session) dispatch(msg []byte) {
-	s.noteMessage(msg[0])
+	if !s.w.journal.Verifying() {
+		s.carried.NoteMessage(msg[0], s.w.skip)
+	}
 	switch msg[0] {
 	case wire.Query:
 		s.startQuery(msg)

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/shared/control"
@@ -158,7 +159,7 @@ type pools struct {
 	writesResumed time.Duration // when they last could again
 	usage         usage
 	warmedAt      time.Duration
-	starvation    starvation
+	starvation    deadline.Starvation
 }
 
 // lingering is a client connection that has been sent its last message.

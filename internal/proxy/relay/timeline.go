@@ -39,8 +39,8 @@ func (r *Relay) tendTimeline() {
 	}
 	var oldest time.Duration
 	for _, s := range r.active {
-		if w := s.w; w.began != 0 && (w.wait == forPrimary || w.wait == forBackend || w.wait == forVerdict) {
-			oldest = max(oldest, r.now-w.began)
+		if w := s.w; w.clock.Began() != 0 && (w.wait == forPrimary || w.wait == forBackend || w.wait == forVerdict) {
+			oldest = max(oldest, r.now-w.clock.Began())
 		}
 	}
 	if l.longestWait = max(l.longestWait, oldest); l.replayed == 0 || oldest > clearedAge {

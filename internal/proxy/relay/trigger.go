@@ -46,7 +46,7 @@ func keptHere(name string) bool {
 
 // checkLoginWait refuses a login that has waited too long for a backend of its own.
 func (s *Session) checkLoginWait() {
-	if s.r.now-s.w.since >= s.r.justShortOf(s.r.cfg.QueueTimeout) {
+	if s.r.now-s.w.since >= s.r.limits().JustShortOf(s.r.cfg.QueueTimeout) {
 		s.end(errTooManyLogins)
 	}
 }

@@ -59,11 +59,11 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 	if doubt.Token != "" {
 		r.counters.InDoubt++
 	}
-	lost := &stray{id: doubt.Backend, class: s.class, terminateAt: s.w.due - r.longWait()}
+	lost := &stray{id: doubt.Backend, class: s.class, terminateAt: s.w.clock.Due() - r.longWait()}
 	if mayCommit {
 		r.strays = append(r.strays, lost)
 	}
-	r.world.Resolve(doubt, s.w.due-r.now, func(v control.Verdict, err error) {
+	r.world.Resolve(doubt, s.w.clock.Due()-r.now, func(v control.Verdict, err error) {
 		if r.now = r.world.Now(); doubt.Token != "" {
 			r.logVerdict(doubt, v, err, r.now-asked)
 		}

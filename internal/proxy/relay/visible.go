@@ -52,13 +52,11 @@ func (s *Session) mustKeepSeeing() control.LSN {
 
 // primaryShowsEnough reports whether the session may queue for the primary, and else parks it.
 func (s *Session) primaryShowsEnough() bool {
-	r, w, v := s.r, s.w, &s.r.visibility
+	r, v := s.r, &s.r.visibility
 	if s.mustKeepSeeing() <= v.visible {
 		return true
 	}
-	if w.due == 0 {
-		w.due = r.now + s.holdLeft()
-	}
+	s.timing().BeginWait()
 	v.waiters = append(v.waiters, s.park(forPrimary))
 	r.frontier.ReadTicket()
 	return false

@@ -42,12 +42,10 @@ type work struct {
 	wait       wait
 	pumping    bool
 	since      time.Duration // when the wait began
-	began      time.Duration // when the request did; zero between requests
 	reprieve   reprieve
 	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
 	cancelSent time.Duration // the same, for one whose backend was signalled
 	sawRow     bool          // since the last CommandComplete
-	due        time.Duration // when to stop waiting for a primary; zero if not waiting
 
 	journal  replay.Journal // what lies before the cursor is kept for a replay
 	reserved int            // of the relay's memory, for a large message
@@ -274,7 +272,7 @@ func (s *Session) park(why wait) waiter {
 	s.w.request.Cancel()
 	s.w.wait, s.w.since = why, s.r.now
 	if why <= forRoom && !s.w.journal.Verifying() {
-		s.w.due = 0 // the server's and the client's time is not limited, and the next wait gets what the earlier ones have left
+		s.w.clock.EndWait() // the server's and the client's time is not limited, and the next wait gets what the earlier ones have left
 	}
 	return waiter{s, s.serial}
 }
