@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -81,7 +81,7 @@ func (c *consumer) query(msg []byte) (err error) {
 		_, err = c.run(string(text), shown)
 		return err
 	}
-	spans, ok, from := effects.Split(text, c.lexing(), nil), true, 0
+	spans, ok, from := sqltext.Split(text, c.lexing(), nil), true, 0
 	if len(spans) == 0 {
 		_, err = c.run("", shown)
 	}
@@ -101,7 +101,7 @@ func (c *consumer) query(msg []byte) (err error) {
 }
 
 func (c *consumer) statement(text []byte, alone bool) (ok bool, err error) {
-	spans := effects.Split(text, c.lexing(), nil) // the last statement may have changed how the server reads this one
+	spans := sqltext.Split(text, c.lexing(), nil) // the last statement may have changed how the server reads this one
 	if len(spans) != 1 {
 		return false, c.refuse(errNotARead)
 	}

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -86,7 +87,7 @@ func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
 	if !s.enter(c.query, nil, nil) {
 		return false
 	}
-	first := effects.Split(c.text(), s.told.Lexing, nil)[0]
+	first := sqltext.Split(c.text(), s.told.Lexing, nil)[0]
 	w.options.follow(st)
 	s.run(s.r.control(c.text()[first.Start:first.End]), exchange.Support)
 	return true

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -324,7 +325,7 @@ func (s *Session) pieceText(start, end int) []byte {
 		return c.text()
 	}
 	if c.spans == nil {
-		c.spans = effects.Split(c.text(), s.told.Lexing, nil)
+		c.spans = sqltext.Split(c.text(), s.told.Lexing, nil)
 	}
 	from := 0
 	if start > 0 {

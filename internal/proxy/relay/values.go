@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -224,7 +225,7 @@ func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, 
 	}
 	text := written()
 	scope, copied := effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()}, 0
-	for i, span := range effects.Split(text, lexing, nil) {
+	for i, span := range sqltext.Split(text, lexing, nil) {
 		if i >= len(stmts) || setsPath(&stmts[i]) {
 			break
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // A search path skips the schemas that its role may not use. That bounds a sight whose path is not known.
@@ -32,7 +34,7 @@ func LoggedIn(role uint32) string { return loginMark + strconv.FormatUint(uint64
 const loginMark = "\x01"
 
 // Anywhere is a word for Along that stands for every schema.
-const Anywhere = hole
+const Anywhere = sqltext.Hole
 
 // mayBecome notes that code may run as a role. Zero, or one that is not known, stands for all.
 func (c *catalog) mayBecome(role uint32) {

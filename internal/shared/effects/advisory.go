@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/sqltext"
 )
 
 // LockAction is what a call does to a session's advisory locks.
@@ -46,47 +47,47 @@ var beforeBracket = setOf(`select where case when then else and or not cast coal
 // take and free session advisory locks. It returns nil for any other. bound gives a parameter's value, if that is an integer.
 // The keys are constants that the cache of analyses ignores, so this reads the text each time.
 func (st *Statement) LockCalls(text []byte, lexing Lexing, bound func(param int) (int64, bool)) (calls []LockCall) {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	previous := s.code()
-	for s.is(previous, ";") {
-		previous = s.code()
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	previous := s.Code()
+	for s.Is(previous, ";") {
+		previous = s.Code()
 	}
-	if st.RunsCode || st.Flags&SessionLock == 0 || !s.is(previous, "select") {
+	if st.RunsCode || st.Flags&SessionLock == 0 || !s.Is(previous, "select") {
 		return nil
 	}
 	depth, column, leading, whole, filtered := 0, 1, true, true, false
-	for t := s.code(); t.kind != tokenEnd && !s.is(t, ";"); previous, t = t, s.code() {
+	for t := s.Code(); t.Kind != sqltext.End && !s.Is(t, ";"); previous, t = t, s.Code() {
 		ahead := s
-		switch called := t.isName() && ahead.is(ahead.code(), "("); {
-		case s.is(t, "select", "values", "table", "into", "union", "intersect", "except", "group", "having", "order", "limit", "offset", "fetch", "distinct"),
-			s.is(t, "between"), s.is(t, ".") && !s.is(previous, "pg_catalog"), // the server writes their operand out more than once
-			depth == 0 && s.is(t, "from"):
+		switch called := t.IsName() && ahead.Is(ahead.Code(), "("); {
+		case s.Is(t, "select", "values", "table", "into", "union", "intersect", "except", "group", "having", "order", "limit", "offset", "fetch", "distinct"),
+			s.Is(t, "between"), s.Is(t, ".") && !s.Is(previous, "pg_catalog"), // the server writes their operand out more than once
+			depth == 0 && s.Is(t, "from"):
 			return nil
-		case s.is(t, "pg_catalog"), s.is(t, ".") && s.is(previous, "pg_catalog"):
+		case s.Is(t, "pg_catalog"), s.Is(t, ".") && s.Is(previous, "pg_catalog"):
 			continue
-		case depth == 0 && s.is(t, ","):
+		case depth == 0 && s.Is(t, ","):
 			column, leading, whole = column+1, true, true
 			continue
-		case s.is(t, "where"):
+		case s.Is(t, "where"):
 			filtered = true
-		case s.is(t, "(", "["):
+		case s.Is(t, "(", "["):
 			depth++
-		case s.is(t, ")", "]"):
+		case s.Is(t, ")", "]"):
 			depth--
-		case called && !beforeBracket[s.name(t)]:
-			call := ahead.lockCall(s.name(t), bound)
+		case called && !beforeBracket[s.Name(t)]:
+			call := lockCall(&ahead, s.Name(t), bound)
 			if call.Action == 0 || len(calls) == mostLockCalls {
 				return nil
 			}
-			if next := ahead.code(); whole && (next.kind == tokenEnd || s.is(next, ",", ";", "as")) {
+			if next := ahead.Code(); whole && (next.Kind == sqltext.End || s.Is(next, ",", ";", "as")) {
 				call.Column = column
 			}
 			call.Sure = leading
 			calls = append(calls, call)
 		}
-		leading, whole = leading && s.is(t, "(", "case", "when", "not", "cast"), false
+		leading, whole = leading && s.Is(t, "(", "case", "when", "not", "cast"), false
 	}
-	folds := s.mayFold()
+	folds := mayFold(&s)
 	for i := range calls {
 		calls[i].Alone = calls[i].Column == 1 && column == 1 && !filtered
 		calls[i].Sure = calls[i].Sure && !filtered && (calls[i].Column != 0 || calls[i].KeyKnown && !folds)
@@ -95,10 +96,10 @@ func (st *Statement) LockCalls(text []byte, lexing Lexing, bound func(param int)
 }
 
 // mayFold reports whether the text has something by which the planner could drop a call, as in "f() and false".
-func (s *scanner) mayFold() bool {
-	all, previous := scanner{text: s.text, dialect: s.dialect}, token{}
-	for t := all.code(); t.kind != tokenEnd; previous, t = t, all.code() {
-		if s.is(t, "and", "or") || t.kind == tokenOperator && !s.is(previous, "(", ",") {
+func mayFold(s *sqltext.Scanner) bool {
+	all, previous := sqltext.Scanner{Text: s.Text, Dialect: s.Dialect}, sqltext.Token{}
+	for t := all.Code(); t.Kind != sqltext.End; previous, t = t, all.Code() {
+		if s.Is(t, "and", "or") || t.Kind == sqltext.Operator && !s.Is(previous, "(", ",") {
 			return true
 		}
 	}
@@ -106,38 +107,38 @@ func (s *scanner) mayFold() bool {
 }
 
 // lockCall reads the arguments of a call whose parenthesis has just been scanned.
-func (s *scanner) lockCall(name string, bound func(int) (int64, bool)) LockCall {
+func lockCall(s *sqltext.Scanner, name string, bound func(int) (int64, bool)) LockCall {
 	name, shared := strings.CutSuffix(name, "_shared")
-	first, more, count, _ := s.arguments(token{end: s.pos})
-	key, known := integerOf(s.over(first), bound)
+	first, more, count, _ := argumentSpans(s, sqltext.Token{End: s.Pos})
+	key, known := integerOf(s.Over(first), bound)
 	if count == 2 {
-		low, also := integerOf(s.over(more), bound)
+		low, also := integerOf(s.Over(more), bound)
 		key, known = key<<32|int64(uint32(low)), known && also
 	}
 	return LockCall{Action: lockActions[name], Lock: probe.AdvisoryLock{Key: key, Pair: count == 2, Shared: shared}, KeyKnown: known}
 }
 
 // integerOf reads a constant or a parameter, with any sign and casts to integer types.
-func integerOf(s scanner, bound func(int) (int64, bool)) (n int64, known bool) {
+func integerOf(s sqltext.Scanner, bound func(int) (int64, bool)) (n int64, known bool) {
 	sign := int64(1)
-	for t := s.code(); t.kind != tokenEnd; t = s.code() {
+	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
 		var err error
 		switch {
-		case s.is(t, ",", "(", ")", "::", "cast", "as", "bigint", "int8", "integer", "int", "int4"):
+		case s.Is(t, ",", "(", ")", "::", "cast", "as", "bigint", "int8", "integer", "int", "int4"):
 			continue
 		case known:
 			return 0, false
-		case string(s.bytes(t)) == "-":
+		case string(s.Bytes(t)) == "-":
 			sign = -sign
 			continue
-		case t.kind == tokenNumber:
-			n, err = strconv.ParseInt(string(s.bytes(t)), 10, 64)
+		case t.Kind == sqltext.Number:
+			n, err = strconv.ParseInt(string(s.Bytes(t)), 10, 64)
 			known = err == nil
-		case t.kind == tokenString:
-			n, err = strconv.ParseInt(s.value(t), 10, 64)
+		case t.Kind == sqltext.String:
+			n, err = strconv.ParseInt(s.Value(t), 10, 64)
 			known = err == nil
-		case t.kind == tokenParam:
-			param, _ := strconv.Atoi(string(s.bytes(t)[1:]))
+		case t.Kind == sqltext.Param:
+			param, _ := strconv.Atoi(string(s.Bytes(t)[1:]))
 			n, known = bound(param)
 		}
 		if !known {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // Analyzer answers for one state of one database's catalog. It is safe for
@@ -58,16 +60,16 @@ func (a *Analyzer) Lookup(text []byte, lexing Lexing) *Query {
 		return nil
 	}
 	buffer := keyBuffers.Get().(*[]byte)
-	query, _, _ := a.lookUp(buffer, text, lexing.dialect())
+	query, _, _ := a.lookUp(buffer, text, lexing.Dialect())
 	keyBuffers.Put(buffer)
 	return query
 }
 
 // lookUp also returns the key of the text's start, in buffer, and whether an answer may be stored under it.
-func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d dialect) (_ *Query, key []byte, cacheable bool) {
-	s := scanner{text: text[:min(len(text), maxLookupText)], dialect: d}
+func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d sqltext.Dialect) (_ *Query, key []byte, cacheable bool) {
+	s := sqltext.Scanner{Text: text[:min(len(text), maxLookupText)], Dialect: d}
 	// A key is at most twice its text. A step's key follows it, and has a constant and nine bytes more.
-	*buffer = slices.Grow((*buffer)[:0], 3*len(s.text)+32)
+	*buffer = slices.Grow((*buffer)[:0], 3*len(s.Text)+32)
 	key, ok := appendKey(*buffer, &s)
 	if !ok || len(text) > maxLookupText {
 		return nil, key, false
@@ -82,7 +84,7 @@ func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d dialect) (_ *Query, key
 // takes any input, never returns nil and keeps no reference to text.
 // It can take a second or more, when text is huge or reaches many functions.
 func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
-	return a.narrow(a.analyze(text, lexing, false), text, lexing.dialect(), false)
+	return a.narrow(a.analyze(text, lexing, false), text, lexing.Dialect(), false)
 }
 
 const (
@@ -100,15 +102,15 @@ const (
 // when it has parsed a lot lately and there are other processors to do that.
 func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
 	if len(text) > maxQuickText {
-		return a.narrow(a.Lookup(text, lexing), text, lexing.dialect(), true)
+		return a.narrow(a.Lookup(text, lexing), text, lexing.Dialect(), true)
 	}
-	return a.narrow(a.analyze(text, lexing, true), text, lexing.dialect(), true)
+	return a.narrow(a.analyze(text, lexing, true), text, lexing.Dialect(), true)
 }
 
 // parseQuickly is the part of Quick that needs the parser.
-func (a *Analyzer) parseQuickly(shared *analysis, s scanner, reads *[]int) []Statement {
+func (a *Analyzer) parseQuickly(shared *analysis, s sqltext.Scanner, reads *[]int) []Statement {
 	start, restsUntil := time.Since(a.created), time.Duration(a.restsUntil.Load())
-	if len(s.text) > maxQuickParse || start < restsUntil && cap(parserSlots) > 1 {
+	if len(s.Text) > maxQuickParse || start < restsUntil && cap(parserSlots) > 1 {
 		shared.gaveUp = true
 		return nil
 	}
@@ -118,14 +120,14 @@ func (a *Analyzer) parseQuickly(shared *analysis, s scanner, reads *[]int) []Sta
 }
 
 func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
-	d := lexing.dialect()
+	d := lexing.Dialect()
 	buffer := keyBuffers.Get().(*[]byte)
 	defer keyBuffers.Put(buffer)
 	query, key, cacheable := a.lookUp(buffer, text, d)
 	if query != nil {
 		return query
 	}
-	s := scanner{text: text, dialect: d}
+	s := sqltext.Scanner{Text: text, Dialect: d}
 	query = &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
@@ -165,12 +167,12 @@ func unparsed() []Statement {
 // maxGuessedStatements bounds the room made for a text's semicolons, which may all be in its constants.
 const maxGuessedStatements = 512
 
-func (a *analysis) statements(s scanner, reads *[]int) []Statement {
+func (a *analysis) statements(s sqltext.Scanner, reads *[]int) []Statement {
 	var statements []Statement
 	var earlier Flags
 	text := s
-	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		statement, parsed := a.topStatement(s.over(span), reads, len(statements) > 0)
+	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
+		statement, parsed := a.topStatement(s.Over(span), reads, len(statements) > 0)
 		if !parsed {
 			return unparsed()
 		}
@@ -178,7 +180,7 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 			statement.Flags, statement.RunsCode = statement.Flags|notProven&^(runsCode|inlinable), true // the snapshot may not describe what it names
 		}
 		if len(statements) == 1 {
-			statements = slices.Grow(statements, min(bytes.Count(s.text[s.pos:], []byte{';'})+1, maxGuessedStatements))
+			statements = slices.Grow(statements, min(bytes.Count(s.Text[s.Pos:], []byte{';'})+1, maxGuessedStatements))
 		}
 		statements, earlier = append(statements, statement), earlier|statement.Flags
 		forgetDropped(statements)
@@ -192,11 +194,11 @@ func (a *analysis) statements(s scanner, reads *[]int) []Statement {
 // topStatement analyses one statement of a text. A session may begin with
 // hundreds of SETs in one text, and one name among them is enough to make that
 // text new. So a SET that follows other statements is also cached by itself.
-func (a *analysis) topStatement(s scanner, reads *[]int, follows bool) (_ Statement, parsed bool) {
-	if head := s; !follows || a.cache == nil || !head.is(head.code(), "set") {
+func (a *analysis) topStatement(s sqltext.Scanner, reads *[]int, follows bool) (_ Statement, parsed bool) {
+	if head := s; !follows || a.cache == nil || !head.Is(head.Code(), "set") {
 		return a.parsedStatement(s, reads)
 	}
-	key, ok := appendKey(a.key[:0], &scanner{text: s.text[s.pos:], dialect: s.dialect})
+	key, ok := appendKey(a.key[:0], &sqltext.Scanner{Text: s.Text[s.Pos:], Dialect: s.Dialect})
 	if a.key = key; !ok {
 		return Statement{}, false
 	}
@@ -206,12 +208,12 @@ func (a *analysis) topStatement(s scanner, reads *[]int, follows bool) (_ Statem
 	before := len(*reads)
 	statement, parsed := a.parsedStatement(s, reads)
 	if parsed && len(*reads) == before && !a.gaveUp { // no constant mattered
-		a.cache.store(key, nil, s.dialect, nil, &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key), Statements: []Statement{statement}})
+		a.cache.store(key, nil, s.Dialect, nil, &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key), Statements: []Statement{statement}})
 	}
 	return statement, parsed
 }
 
-func (a *analysis) parsedStatement(s scanner, reads *[]int) (_ Statement, parsed bool) {
+func (a *analysis) parsedStatement(s sqltext.Scanner, reads *[]int) (_ Statement, parsed bool) {
 	w := walker{analysis: a, top: &Statement{}}
 	if !w.run(newSource(s, a.catalog, reads)) {
 		return Statement{}, false
@@ -221,14 +223,14 @@ func (a *analysis) parsedStatement(s scanner, reads *[]int) (_ Statement, parsed
 
 // ordinalsOf turns the places of string constants into their ordinals, keeping
 // the order in which they were first read.
-func ordinalsOf(starts []int, s scanner) []int {
+func ordinalsOf(starts []int, s sqltext.Scanner) []int {
 	if len(starts) == 0 {
 		return nil
 	}
 	ordinalAt := map[int]int{}
-	for t := s.next(); t.kind != tokenEnd; t = s.next() {
-		if t.kind == tokenString {
-			ordinalAt[t.start] = len(ordinalAt)
+	for t := s.Next(); t.Kind != sqltext.End; t = s.Next() {
+		if t.Kind == sqltext.String {
+			ordinalAt[t.Start] = len(ordinalAt)
 		}
 	}
 	var ordinals []int

@@ -3,6 +3,8 @@ package effects
 import (
 	"bytes"
 	"slices"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // maxPlainDigits keeps a number within int4, which PostgreSQL prints as it was written.
@@ -26,19 +28,19 @@ func (a *Analyzer) Assignments(query *Query, text []byte, lexing Lexing) []Assig
 		!IsASCII(text) || bytes.IndexByte(text, '\v') >= 0 { // which is a space only from PostgreSQL 16
 		return nil
 	}
-	s := scanner{text: text, dialect: lexing.dialect()}
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
 	list, valued := make([]Assignment, len(stmts)), false
 	for i := range list {
-		start := s.pos
+		start := s.Pos
 		if a.Inert(stmts[i].Sets[0].Name) {
-			if list[i].Value = s.assignedValue(); list[i].Value != nil {
+			if list[i].Value = assignedValue(&s); list[i].Value != nil {
 				valued = true
 				continue
 			}
 		}
-		s.pos = start
-		span, _ := s.statement()
-		if list[i].Text = text[span.Start:span.End]; !plainTokens(s.over(span)) {
+		s.Pos = start
+		span, _ := s.Statement()
+		if list[i].Text = text[span.Start:span.End]; !plainTokens(s.Over(span)) {
 			return nil
 		}
 	}
@@ -49,14 +51,14 @@ func (a *Analyzer) Assignments(query *Query, text []byte, lexing Lexing) []Assig
 }
 
 // plainTokens reports whether every version of the server reads the tokens alike, and without a notice.
-func plainTokens(s scanner) bool {
-	for t := s.code(); t.kind != tokenEnd; t = s.code() {
-		written := s.bytes(t)
+func plainTokens(s sqltext.Scanner) bool {
+	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
+		written := s.Bytes(t)
 		switch {
-		case (t.kind == tokenWord || t.kind == tokenQuoted && written[0] == '"') && len(written) <= maxNameLength:
-		case t.kind == tokenString && plainString(written):
-		case t.kind == tokenNumber && len(bytes.Trim(written, "0123456789.")) == 0:
-		case s.is(t, "=", "-", ",", "."):
+		case (t.Kind == sqltext.Word || t.Kind == sqltext.Quoted && written[0] == '"') && len(written) <= sqltext.MaxNameLength:
+		case t.Kind == sqltext.String && plainString(written):
+		case t.Kind == sqltext.Number && len(bytes.Trim(written, "0123456789.")) == 0:
+		case s.Is(t, "=", "-", ",", "."):
 		default:
 			return false
 		}
@@ -70,24 +72,24 @@ func plainString(written []byte) bool {
 
 // assignedValue moves past a SET that the grammar accepts, and returns its value
 // if that is one plain constant and the name is one that the server takes as it is.
-func (s *scanner) assignedValue() []byte {
-	t := s.code()
-	for s.is(t, ";") {
-		t = s.code()
+func assignedValue(s *sqltext.Scanner) []byte {
+	t := s.Code()
+	for s.Is(t, ";") {
+		t = s.Code()
 	}
-	for qualified := false; !s.is(t, "=") && (qualified || !s.is(t, "to")); t = s.code() {
-		if qualified = s.is(t, "."); !qualified && (t.kind != tokenWord || t.end-t.start > maxNameLength) {
+	for qualified := false; !s.Is(t, "=") && (qualified || !s.Is(t, "to")); t = s.Code() {
+		if qualified = s.Is(t, "."); !qualified && (t.Kind != sqltext.Word || t.End-t.Start > sqltext.MaxNameLength) {
 			return nil
 		}
 	}
-	t = s.code()
-	if end := s.code(); end.kind != tokenEnd && !s.is(end, ";") {
+	t = s.Code()
+	if end := s.Code(); end.Kind != sqltext.End && !s.Is(end, ";") {
 		return nil
 	}
-	switch written := s.bytes(t); {
-	case t.kind == tokenString && plainString(written):
+	switch written := s.Bytes(t); {
+	case t.Kind == sqltext.String && plainString(written):
 		return written[1 : len(written)-1]
-	case t.kind == tokenNumber && s.skip(t.start, classDigit) == t.end && len(written) <= maxPlainDigits && (written[0] != '0' || len(written) == 1):
+	case t.Kind == sqltext.Number && s.Skip(t.Start, sqltext.ClassDigit) == t.End && len(written) <= maxPlainDigits && (written[0] != '0' || len(written) == 1):
 		return written
 	}
 	return nil

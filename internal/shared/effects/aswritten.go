@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -38,7 +40,7 @@ func (w *walker) sequencesNamedBy(arg *pg.Node) (oids []uint32) {
 		}
 	}
 	for _, text := range w.texts(arg) {
-		schema, name, ok := splitQualified(text, w.src.dialect)
+		schema, name, ok := sqltext.SplitQualified(text, w.src.Dialect)
 		found, complete := w.relations(schema, name)
 		if !ok || !complete {
 			return nil

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
+	"holdfast/internal/shared/sqltext"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -82,7 +84,7 @@ func (c *catalog) changedSince(b *basis, serial uint32) bool {
 }
 
 func (h *history) stamped(names []string, since uint32) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return name == hole || h.stamp(name).Load() > since })
+	return slices.ContainsFunc(names, func(name string) bool { return name == sqltext.Hole || h.stamp(name).Load() > since })
 }
 
 // Version numbers the states of an analyzer's catalog, in rising order.
@@ -108,7 +110,7 @@ func (q *Query) DependsOn(c *Changes) bool {
 		return false
 	}
 	few, many := q.basis.Load().names, c.Names
-	if _, all := slices.BinarySearch(few, hole); c.All || all && len(many) > 0 {
+	if _, all := slices.BinarySearch(few, sqltext.Hole); c.All || all && len(many) > 0 {
 		return true
 	}
 	if len(few) > len(many) {
@@ -133,7 +135,7 @@ func (q *Query) HasNames() bool {
 	return q.UsesCatalog() && slices.ContainsFunc(q.basis.Load().names, isName)
 }
 
-func isName(name string) bool { return name != hole && name != anyWord && name != "" }
+func isName(name string) bool { return name != sqltext.Hole && name != anyWord && name != "" }
 
 // Lacks lists the relations and functions that the text names, and the catalog does not have.
 func (q *Query) Lacks() []string {
@@ -147,15 +149,15 @@ func (q *Query) Lacks() []string {
 // a hole stands for all that start alike. So does one that leaves ASCII, unless both sides are in UTF-8.
 func (w *walker) exact(name string) (string, bool) {
 	prefix := asciiPrefix(name)
-	if !strings.Contains(name, hole) && (prefix == len(name) || w.comparable() && utf8.ValidString(name)) || prefix >= maxNameLength {
-		return strings.ToValidUTF8(name[:min(len(name), maxNameLength)], ""), true
+	if !strings.Contains(name, sqltext.Hole) && (prefix == len(name) || w.comparable() && utf8.ValidString(name)) || prefix >= sqltext.MaxNameLength {
+		return strings.ToValidUTF8(name[:min(len(name), sqltext.MaxNameLength)], ""), true
 	}
 	return "", false
 }
 
 // find returns all that a name may stand for. One that is computed may have a schema in it.
 func (w *walker) find(name string) *named {
-	if strings.Contains(name, hole) {
+	if strings.Contains(name, sqltext.Hole) {
 		return w.findAnywhere(name)
 	}
 	return w.catalog.seen(w.findAnywhere(name))
@@ -167,8 +169,8 @@ func (w *walker) findAnywhere(name string) *named {
 		w.names = append(w.names, exact)
 		return w.catalog.named(exact)
 	}
-	w.names = append(w.names, hole)
-	prefix, hasHole := name[:asciiPrefix(name)], strings.Contains(name, hole)
+	w.names = append(w.names, sqltext.Hole)
+	prefix, hasHole := name[:asciiPrefix(name)], strings.Contains(name, sqltext.Hole)
 	var names []string
 	for _, bucket := range &w.catalog.names {
 		for candidate := range bucket {
@@ -216,7 +218,7 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 				a.names = append(a.names, u.Name)
 			}
 		} else if id.kind() == ofFunction || id.kind() == ofBody {
-			n, a.names = unknownCode, append(a.names, hole) // it is in a temporary schema
+			n, a.names = unknownCode, append(a.names, sqltext.Hole) // it is in a temporary schema
 		}
 		if n == nil {
 			continue

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 const (
@@ -34,44 +36,44 @@ const (
 )
 
 // appendKey appends the key of the scanner's text. It fails on a broken text.
-func appendKey(key []byte, s *scanner) ([]byte, bool) {
-	mode := byte(s.charset) << 2
-	if s.backslash {
+func appendKey(key []byte, s *sqltext.Scanner) ([]byte, bool) {
+	mode := byte(s.Charset) << 2
+	if s.Backslash {
 		mode++
 	}
-	if s.verbatim {
+	if s.Verbatim {
 		mode += 2
 	}
 	key = append(key, mode)
 	copied := 0
 	for notable := -1; ; {
-		if s.pos > notable {
-			notable = s.skipNames()
+		if s.Pos > notable {
+			notable = s.SkipNames()
 		}
-		t := s.next()
+		t := s.Next()
 		var mark byte
-		switch t.kind {
-		case tokenEnd:
-			return append(key, s.text[copied:]...), true
-		case tokenBad:
+		switch t.Kind {
+		case sqltext.End:
+			return append(key, s.Text[copied:]...), true
+		case sqltext.Bad:
 			return key, false
-		case tokenComment:
-			key = append(append(key, s.text[copied:t.start]...), ' ')
-			copied = t.end
+		case sqltext.Comment:
+			key = append(append(key, s.Text[copied:t.Start]...), ' ')
+			copied = t.End
 			continue
-		case tokenNumber:
+		case sqltext.Number:
 			mark = markNumber
-		case tokenBits:
+		case sqltext.Bits:
 			mark = markBits
-		case tokenString:
-			if mark = markString; s.mayMeanNow(t) {
+		case sqltext.String:
+			if mark = markString; s.MayMeanNow(t) {
 				mark = markNow
 			}
 		default:
 			continue
 		}
-		key = append(append(key, s.text[copied:t.start]...), 0, mark)
-		copied = t.end
+		key = append(append(key, s.Text[copied:t.Start]...), 0, mark)
+		copied = t.End
 	}
 }
 
@@ -88,7 +90,7 @@ func shapeOf(key []byte) string {
 		case c == 0:
 			shape = append(shape, '?')
 			i++
-		case classes[c] != classSpace:
+		case sqltext.Classes[c] != sqltext.ClassSpace:
 			shape = append(shape, c)
 		case len(shape) > 0 && shape[len(shape)-1] != ' ':
 			shape = append(shape, ' ')
@@ -158,8 +160,8 @@ func (c *cache) get(key []byte) *entry {
 }
 
 // find follows the steps from key to the answer for text. It uses the room after key.
-func (c *cache) find(key, text []byte, d dialect) *Query {
-	constants := stringCursor{scanner: scanner{text: text, dialect: d}}
+func (c *cache) find(key, text []byte, d sqltext.Dialect) *Query {
+	constants := stringCursor{Scanner: sqltext.Scanner{Text: text, Dialect: d}}
 	room := key[len(key):]
 	for e := c.get(key); e != nil; e = c.get(key) {
 		if e.query != nil {
@@ -173,10 +175,10 @@ func (c *cache) find(key, text []byte, d dialect) *Query {
 // store files query under key, by way of the constants with these ordinals. It
 // returns the query that the cache holds. That is the one from before if it says the
 // same, so that what the caller has noted there outlasts a change of the catalog.
-func (c *cache) store(key, text []byte, d dialect, ordinals []int, query *Query) *Query {
+func (c *cache) store(key, text []byte, d sqltext.Dialect, ordinals []int, query *Query) *Query {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	constants := stringCursor{scanner: scanner{text: text, dialect: d}}
+	constants := stringCursor{Scanner: sqltext.Scanner{Text: text, Dialect: d}}
 	for _, ordinal := range ordinals {
 		step := c.get(key)
 		if step == nil || step.query != nil || step.ordinal != ordinal {
@@ -266,19 +268,19 @@ func (q *Query) size() int {
 
 // stringCursor finds a text's string constants by ordinal, in rising order.
 type stringCursor struct {
-	scanner
+	sqltext.Scanner
 	passed int
 }
 
 // seek returns the constant as written, or nil if there is none.
 func (c *stringCursor) seek(ordinal int) []byte {
 	if ordinal < c.passed {
-		c.pos, c.passed = 0, 0
+		c.Pos, c.passed = 0, 0
 	}
-	for t := c.next(); t.kind != tokenEnd; t = c.next() {
-		if t.kind == tokenString {
+	for t := c.Next(); t.Kind != sqltext.End; t = c.Next() {
+		if t.Kind == sqltext.String {
 			if c.passed++; c.passed > ordinal {
-				return c.bytes(t)
+				return c.Bytes(t)
 			}
 		}
 	}

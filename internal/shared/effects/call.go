@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -64,7 +66,7 @@ type argument struct {
 
 func (a arguments) at(i int) argument {
 	if i >= len(a) {
-		return constantArgument(hole)
+		return constantArgument(sqltext.Hole)
 	}
 	return a[i]
 }
@@ -92,7 +94,7 @@ func constantArguments(texts []string) arguments {
 }
 
 func constantArgument(text string) argument {
-	known := text != hole
+	known := text != sqltext.Hole
 	isKnown := func() bool { return known }
 	return argument{texts: func() []string { return []string{text} }, tame: isKnown, notNull: isKnown, literal: known, constant: known}
 }
@@ -169,9 +171,9 @@ func (w *walker) function(schema, name string, args arguments) {
 		w.callWith(name, args)
 	}
 	switch {
-	case known && !strings.HasPrefix(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
+	case known && !strings.HasPrefix(name, sqltext.Hole) && !strings.HasPrefix(schema, "pg_temp"):
 	case len(w.routines[name]) > 0:
-	case w.inCatalog && !strings.Contains(name, hole) && !strings.HasPrefix(schema, "pg_temp"):
+	case w.inCatalog && !strings.Contains(name, sqltext.Hole) && !strings.HasPrefix(schema, "pg_temp"):
 		// It is a column written as f(row), or a branch for an extension that is absent.
 		w.Flags |= notProven | unseen
 	case w.inDDL:
@@ -247,8 +249,8 @@ func (w *walker) callWith(name string, args arguments) {
 		}
 	case namesType:
 		for _, text := range args.texts(1) {
-			if strings.Contains(text, hole) {
-				w.useType(hole)
+			if strings.Contains(text, sqltext.Hole) {
+				w.useType(sqltext.Hole)
 			} else {
 				w.sqlBody("select null::"+text, nil)
 			}
@@ -256,7 +258,7 @@ func (w *walker) callWith(name string, args arguments) {
 	case runsSQL:
 		w.dynamic(args.at(0))
 	case readsTables:
-		w.dynamic(constantArgument("select * from " + hole))
+		w.dynamic(constantArgument("select * from " + sqltext.Hole))
 	case runsSecondSQL:
 		if len(args) != 3 {
 			w.dynamic(args.at(1))
@@ -314,7 +316,7 @@ func sequenceFlags(function string) Flags {
 
 func (w *walker) advance(sequence string) {
 	w.Flags |= advances
-	if schema, name, ok := splitQualified(sequence, w.src.dialect); ok {
+	if schema, name, ok := sqltext.SplitQualified(sequence, w.src.Dialect); ok {
 		found, complete := w.relations(schema, name)
 		if complete && slices.ContainsFunc(found, func(r *relation) bool { return r.Actions[actAdvance] != 0 }) {
 			w.act(schema, name, actAdvance)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 	"unicode/utf8"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // maxCanonical bounds what the parser gets of one statement, since its tree
@@ -20,9 +22,9 @@ const (
 // source is one statement in the form that the parser gets. Analysis can reach
 // a constant only through it, so it knows which constants mattered.
 type source struct {
-	scanner
+	sqltext.Scanner
 	canonical []byte
-	constants []token
+	constants []sqltext.Token
 	names     []string
 	reads     *[]int // where the constants that were read start; nil if no cache cares
 
@@ -43,14 +45,14 @@ func (src *source) resolve(s string) string {
 		return src.names[i]
 	case s[:1] == refConstant && i < len(src.constants):
 		src.note(src.constants[i])
-		return src.value(src.constants[i])
+		return src.Value(src.constants[i])
 	}
-	return hole
+	return sqltext.Hole
 }
 
-func (src *source) note(constant token) {
+func (src *source) note(constant sqltext.Token) {
 	if src.reads != nil {
-		*src.reads = append(*src.reads, constant.start)
+		*src.reads = append(*src.reads, constant.Start)
 	}
 }
 
@@ -78,33 +80,33 @@ type writer struct {
 	shape   []byte // like canonical, but the same for constants and parameters that do not matter
 	telling bool   // the last token names a function whose arguments matter
 	lists   []list
-	depth   depthGauge
+	depth   sqltext.DepthGauge
 }
 
 // newSource rewrites the statement that s is about to scan.
-func newSource(s scanner, c *catalog, reads *[]int) *source {
-	w := writer{catalog: c, source: &source{scanner: s, reads: reads}, lists: make([]list, 1, 8)}
+func newSource(s sqltext.Scanner, c *catalog, reads *[]int) *source {
+	w := writer{catalog: c, source: &source{Scanner: s, reads: reads}, lists: make([]list, 1, 8)}
 	w.keepsRows = isShortUpsert(s)
-	var previous token
-	for t := w.code(); t.kind != tokenEnd && !w.broken; previous, t = t, w.code() {
-		w.now = w.now || t.kind == tokenString && w.mayMeanNow(t)
+	var previous sqltext.Token
+	for t := w.Code(); t.Kind != sqltext.End && !w.broken; previous, t = t, w.Code() {
+		w.now = w.now || t.Kind == sqltext.String && w.MayMeanNow(t)
 		if w.tooLarge {
-			w.broken = t.kind == tokenBad
+			w.broken = t.Kind == sqltext.Bad
 			continue
 		}
 		w.structure(previous, t)
-		w.tooLarge = !w.depth.add(&w.scanner, previous, t) || len(w.canonical) > maxCanonical
+		w.tooLarge = !w.depth.Add(&w.Scanner, previous, t) || len(w.canonical) > maxCanonical
 	}
-	w.tooLarge = w.tooLarge || !w.depth.finish()
-	w.pos = s.pos
+	w.tooLarge = w.tooLarge || !w.depth.Finish()
+	w.Pos = s.Pos
 	return w.source
 }
 
 // isShortUpsert reports whether it may matter which column a value is for.
-func isShortUpsert(s scanner) bool {
+func isShortUpsert(s sqltext.Scanner) bool {
 	const longest = 64 << 10
-	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad && len(s.text)-t.start < longest; t = s.code() {
-		if s.is(t, "conflict") {
+	for t := s.Code(); t.Kind != sqltext.End && t.Kind != sqltext.Bad && len(s.Text)-t.Start < longest; t = s.Code() {
+		if s.Is(t, "conflict") {
 			return true
 		}
 	}
@@ -116,13 +118,13 @@ func (w *writer) mark() mark {
 }
 
 // structure writes t, and follows the lists that it opens and closes.
-func (w *writer) structure(previous, t token) {
+func (w *writer) structure(previous, t sqltext.Token) {
 	top := &w.lists[len(w.lists)-1]
-	switch c := w.text[t.start]; {
+	switch c := w.Text[t.Start]; {
 	case c == '(' || c == '[':
-		isRow := c == '(' && top.inValues && w.is(previous, "values", ",")
+		isRow := c == '(' && top.inValues && w.Is(previous, "values", ",")
 		top.inValues = isRow
-		inner := list{unordered: isRow || w.is(previous, "in", "array"), isRow: isRow, compares: w.is(previous, "nullif", "coalesce"),
+		inner := list{unordered: isRow || w.Is(previous, "in", "array"), isRow: isRow, compares: w.Is(previous, "nullif", "coalesce"),
 			droppable: top.droppable || top.unordered, telling: top.telling || w.telling}
 		// Within a query, the argument may be a column that a later clause fixes.
 		top.telling = inner.telling && (top.telling || !top.unordered)
@@ -145,10 +147,10 @@ func (w *writer) structure(previous, t token) {
 		w.write(t)
 	default:
 		w.write(t)
-		if w.is(t, "select", "with", "table", "values") {
+		if w.Is(t, "select", "with", "table", "values") {
 			top.unordered = false
 		}
-		if top.inValues = w.is(t, "values") && !w.is(previous, "."); top.inValues {
+		if top.inValues = w.Is(t, "values") && !w.Is(previous, "."); top.inValues {
 			top.seen, top.element = nil, w.mark()
 		}
 	}
@@ -179,23 +181,23 @@ func (w *writer) dropRepeat(l *list) {
 	l.seen[string(key)] = true
 }
 
-func (w *writer) write(t token) {
-	start, text, shape := len(w.canonical), w.bytes(t), ""
+func (w *writer) write(t sqltext.Token) {
+	start, text, shape := len(w.canonical), w.Bytes(t), ""
 	w.telling = false
-	switch t.kind {
-	case tokenWord, tokenQuoted:
+	switch t.Kind {
+	case sqltext.Word, sqltext.Quoted:
 		w.writeName(t)
-	case tokenString:
+	case sqltext.String:
 		w.canonical = append(w.canonical, "'"+refConstant...)
 		w.canonical = append(strconv.AppendInt(w.canonical, int64(len(w.constants)), 10), '\'')
 		w.constants, shape = append(w.constants, t), "''"
-	case tokenBits:
+	case sqltext.Bits:
 		w.canonical = append(w.canonical, "b'0'"...)
-	case tokenNumber:
+	case sqltext.Number:
 		w.canonical = append(w.canonical, '1')
-	case tokenParam:
+	case sqltext.Param:
 		w.canonical, shape = append(w.canonical, text...), "$"
-	case tokenBad:
+	case sqltext.Bad:
 		w.broken = true
 	default:
 		w.canonical = append(w.canonical, text...)
@@ -212,11 +214,11 @@ func (w *writer) write(t token) {
 	}
 }
 
-func (w *writer) writeName(t token) {
-	start, text := len(w.canonical), w.bytes(t)
-	plain := IsASCII(text) || w.charset == charsetUTF8 && utf8.Valid(text) && !bytes.Contains(text, []byte(hole))
+func (w *writer) writeName(t sqltext.Token) {
+	start, text := len(w.canonical), w.Bytes(t)
+	plain := IsASCII(text) || w.Charset == sqltext.UTF8 && utf8.Valid(text) && !bytes.Contains(text, []byte(sqltext.Hole))
 	switch {
-	case t.kind == tokenQuoted && text[0] != '"':
+	case t.Kind == sqltext.Quoted && text[0] != '"':
 		// The parser decodes U&"...", which must not spell a reference.
 		w.canonical = append(w.canonical, text...)
 		w.broken = !plain || bytes.Contains(text, []byte("0001")) || bytes.Contains(text, []byte("0002"))
@@ -224,10 +226,10 @@ func (w *writer) writeName(t token) {
 	case !plain || bytes.IndexByte(text, 0) >= 0 || len(text) > 1 && text[1] <= refConstant[0]:
 		w.canonical = append(w.canonical, `"`+refName...)
 		w.canonical = append(strconv.AppendInt(w.canonical, int64(len(w.names)), 10), '"')
-		w.names, w.telling = append(w.names, w.name(t)), true
-	case t.kind == tokenWord:
-		if w.canonical = w.appendLower(w.canonical, text); w.onlyAName(w.canonical[start:]) {
-			w.canonical = append(w.appendLower(append(w.canonical[:start], '"'), text), '"')
+		w.names, w.telling = append(w.names, w.Name(t)), true
+	case t.Kind == sqltext.Word:
+		if w.canonical = w.AppendLower(w.canonical, text); w.onlyAName(w.canonical[start:]) {
+			w.canonical = append(w.AppendLower(append(w.canonical[:start], '"'), text), '"')
 		}
 	default:
 		w.canonical = append(w.canonical, text...)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -239,7 +241,7 @@ func (r *revision) count(u *unit, step int) {
 		}
 		eachSpeltChange(n.SQL+n.PLpgSQL, true, func(name string) { tally(r.changers, name) })
 		for name, lenient := range n.storedReads {
-			if tally(r.readers, name); !lenient && name != hole {
+			if tally(r.readers, name); !lenient && name != sqltext.Hole {
 				tally(r.getters, name)
 			}
 		}

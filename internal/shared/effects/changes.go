@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -76,7 +78,7 @@ func changesOf(names []string) *Changes {
 	if len(names) == 0 {
 		return nil
 	}
-	c := Changes{All: slices.Contains(names, hole)}.Add(Changes{Names: names})
+	c := Changes{All: slices.Contains(names, sqltext.Hole)}.Add(Changes{Names: names})
 	c.Names = slices.DeleteFunc(c.Names, func(name string) bool { return name == "" })
 	return &c
 }
@@ -85,7 +87,7 @@ func changesOf(names []string) *Changes {
 func (w *walker) change(name string) {
 	exact, ok := w.exact(w.src.resolve(name))
 	if !ok {
-		exact = hole
+		exact = sqltext.Hole
 	}
 	w.Changes = append(w.Changes, exact)
 }
@@ -136,7 +138,7 @@ func (w *walker) defines(tree *pg.Node) {
 	case *pg.Node_AlterObjectSchemaStmt:
 		w.moves(n.AlterObjectSchemaStmt.ObjectType, n.AlterObjectSchemaStmt.Object)
 	default:
-		w.Changes = append(w.Changes, hole)
+		w.Changes = append(w.Changes, sqltext.Hole)
 	}
 	w.changeMentioned(tree.ProtoReflect())
 }
@@ -151,7 +153,7 @@ func (w *walker) indexes(n *pg.IndexStmt, uses int) {
 
 func (w *walker) moves(of pg.ObjectType, object *pg.Node) {
 	if of == pg.ObjectType_OBJECT_SCHEMA || of == pg.ObjectType_OBJECT_EXTENSION {
-		w.Changes = append(w.Changes, hole)
+		w.Changes = append(w.Changes, sqltext.Hole)
 	}
 	w.changeObject(of, object)
 }

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math"
 	"strconv"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // CursorVerb is what a command does to a cursor. It is also its tag.
@@ -52,10 +54,10 @@ func (st *Statement) CursorCommand(text []byte, lexing Lexing) (c CursorCommand)
 	if st.Flags&Unparsed != 0 || !st.IsCursor && !st.Fetches && st.Flags&Holds == 0 {
 		return c
 	}
-	s := scanner{text: text, dialect: lexing.dialect()}
-	var words []token
-	for t := s.code(); t.kind != tokenEnd && len(words) < 8; t = s.code() {
-		if !s.is(t, ";") {
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	var words []sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End && len(words) < 8; t = s.Code() {
+		if !s.Is(t, ";") {
 			words = append(words, t)
 		}
 	}
@@ -64,42 +66,42 @@ func (st *Statement) CursorCommand(text []byte, lexing Lexing) (c CursorCommand)
 	}
 	last := words[len(words)-1]
 	switch {
-	case s.is(words[0], "declare"):
+	case s.Is(words[0], "declare"):
 		c.Verb, last = DeclareCursor, words[1]
-		for i := 2; i < len(words) && !s.is(words[i], "cursor"); i++ {
-			c.Binary = c.Binary || s.is(words[i], "binary")
+		for i := 2; i < len(words) && !s.Is(words[i], "cursor"); i++ {
+			c.Binary = c.Binary || s.Is(words[i], "binary")
 		}
-	case s.is(words[0], "close") && s.is(last, "all"):
+	case s.Is(words[0], "close") && s.Is(last, "all"):
 		c.Verb = CloseAllCursors
-	case s.is(words[0], "close"):
+	case s.Is(words[0], "close"):
 		c.Verb = CloseCursor
-	case s.is(words[0], "fetch"):
-		c = s.direction(FetchCursor, words[1:len(words)-1])
-	case s.is(words[0], "move"):
-		c = s.direction(MoveCursor, words[1:len(words)-1])
+	case s.Is(words[0], "fetch"):
+		c = direction(&s, FetchCursor, words[1:len(words)-1])
+	case s.Is(words[0], "move"):
+		c = direction(&s, MoveCursor, words[1:len(words)-1])
 	default:
 		return c
 	}
-	c.Name = s.name(last)
+	c.Name = s.Name(last)
 	return c
 }
 
-func (s *scanner) direction(verb CursorVerb, words []token) CursorCommand {
+func direction(s *sqltext.Scanner, verb CursorVerb, words []sqltext.Token) CursorCommand {
 	c, sign := directions["next"], 1
 	for _, t := range words {
 		switch {
-		case s.is(t, "all"):
+		case s.Is(t, "all"):
 			c.Count = AllRows
-		case t.kind == tokenNumber:
-			n, err := strconv.ParseInt(string(s.bytes(t)), 10, 32)
+		case t.Kind == sqltext.Number:
+			n, err := strconv.ParseInt(string(s.Bytes(t)), 10, 32)
 			if err != nil {
-				n, _ = strconv.ParseInt(string(s.bytes(t)), 0, 32) // as in 0x10 or 1_000
+				n, _ = strconv.ParseInt(string(s.Bytes(t)), 0, 32) // as in 0x10 or 1_000
 			}
 			c.Count = sign * int(n)
-		case string(s.bytes(t)) == "-":
+		case string(s.Bytes(t)) == "-":
 			sign = -1
-		case t.kind == tokenWord && !s.is(t, "from", "in"):
-			c = directions[s.name(t)]
+		case t.Kind == sqltext.Word && !s.Is(t, "from", "in"):
+			c = directions[s.Name(t)]
 		}
 	}
 	c.Verb = verb
@@ -108,9 +110,9 @@ func (s *scanner) direction(verb CursorVerb, words []token) CursorCommand {
 
 // CursorShape is a hash of a DECLARE without its constants and the cursor's name, which drivers number.
 func CursorShape(text []byte, lexing Lexing) uint64 {
-	s := scanner{text: text[:min(len(text), maxLookupText)], dialect: lexing.dialect()}
-	s.code()
-	s.code()
-	key, _ := appendKey(make([]byte, 0, 3*len(s.text)+32), &scanner{text: s.text[s.pos:], dialect: s.dialect})
+	s := sqltext.Scanner{Text: text[:min(len(text), maxLookupText)], Dialect: lexing.Dialect()}
+	s.Code()
+	s.Code()
+	key, _ := appendKey(make([]byte, 0, 3*len(s.Text)+32), &sqltext.Scanner{Text: s.Text[s.Pos:], Dialect: s.Dialect})
 	return maphash.Bytes(shapeSeed, key)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/zeebo/xxh3"
 )
@@ -32,7 +34,7 @@ func (w *walker) declares(body *cutter) {
 	if slices.ContainsFunc(body.declared, func(d declared) bool { return w.mayBeArrayOfUnknown(body, d.typeName) }) {
 		w.Traits |= DeclaresUnknown
 	}
-	if slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "collate") }) {
+	if slices.ContainsFunc(body.tokens, func(t sqltext.Token) bool { return body.Is(t, "collate") }) {
 		w.Declares = append(w.Declares, anyCollation)
 	}
 	if slices.ContainsFunc(body.unqualified, func(name string) bool { return w.findAnywhere(name).several() }) {
@@ -44,12 +46,12 @@ func (w *walker) declares(body *cutter) {
 // temporary one. The type of a whole row is not kept: the server looks it up again once that relation is gone.
 const DeclaresUnknown Traits = 1 << 14
 
-func (w *walker) mayBeArrayOfUnknown(body *cutter, typeName []token) bool {
-	i := slices.IndexFunc(typeName, func(t token) bool { return body.is(t, "[", "array") })
-	if i < 1 || !typeName[i-1].isName() {
+func (w *walker) mayBeArrayOfUnknown(body *cutter, typeName []sqltext.Token) bool {
+	i := slices.IndexFunc(typeName, func(t sqltext.Token) bool { return body.Is(t, "[", "array") })
+	if i < 1 || !typeName[i-1].IsName() {
 		return false
 	}
-	name := body.name(typeName[i-1])
+	name := body.Name(typeName[i-1])
 	_, builtin := w.catalog.builtins[name]
 	return !builtin && !tameTypes[name]
 }

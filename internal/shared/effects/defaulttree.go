@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // expression is a node of a stored tree with all its fields. See nodetree.go.
@@ -53,7 +55,7 @@ func (l *loader) readDefault(tree []byte) (_ Column, isCurrval bool) {
 	case l.makesUUID(e), e.tag == "COERCEVIAIO" && parseOID(e.fields["resulttype"]) == typeText && l.makesUUID(e.args[0]):
 		return Column{UUID: true}, false
 	}
-	if sql := l.clockSQL(e); e.tag != "CONST" && !strings.Contains(sql, hole) {
+	if sql := l.clockSQL(e); e.tag != "CONST" && !strings.Contains(sql, sqltext.Hole) {
 		return Column{Clock: sql}, false
 	}
 	return Column{}, false
@@ -99,5 +101,5 @@ func (l *loader) clockSQL(e *expression) string {
 	case dataType == typeInterval && len(e.datum) == 16:
 		return fmt.Sprintf("'%+d months %+d days %+d microseconds'::interval", int32(order.Uint32(e.datum[12:])), int32(order.Uint32(e.datum[8:])), int64(order.Uint64(e.datum)))
 	}
-	return hole
+	return sqltext.Hole
 }

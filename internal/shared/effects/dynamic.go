@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -17,7 +19,7 @@ const (
 	maxTextBytes = 4 << 20
 )
 
-var anyText = []string{hole}
+var anyText = []string{sqltext.Hole}
 
 // texts returns the values that an expression may have as text. Each is a
 // skeleton: constant text, with a hole for each piece that is computed.
@@ -124,7 +126,7 @@ func (w *walker) textsOfCall(call *pg.FuncCall) []string {
 	}
 	switch name {
 	case "quote_literal", "quote_nullable":
-		return []string{"'" + hole + "'"}
+		return []string{"'" + sqltext.Hole + "'"}
 	case "concat":
 		texts := []string{""}
 		for _, arg := range call.Args {
@@ -135,7 +137,7 @@ func (w *walker) textsOfCall(call *pg.FuncCall) []string {
 		}
 		return texts
 	case "string_agg":
-		return concatenate(w.texts(call.Args[0]), []string{" " + hole})
+		return concatenate(w.texts(call.Args[0]), []string{" " + sqltext.Hole})
 	case "format":
 		var texts []string
 		for _, format := range w.texts(call.Args[0]) {
@@ -159,7 +161,7 @@ func specifiers(format string, call *pg.FuncCall) iter.Seq[specifier] {
 	return func(yield func(specifier) bool) {
 		position, inOrder := 0, !call.FuncVariadic && !strings.Contains(format, "%*") && !strings.Contains(format, "%-*")
 		for _, m := range formatSpecifier.FindAllStringSubmatchIndex(format, -1) {
-			s := specifier{Span: Span{m[0], m[1]}, verb: format[m[4]]}
+			s := specifier{Span: Span{Start: m[0], End: m[1]}, verb: format[m[4]]}
 			if s.verb != '%' {
 				if position++; m[2] >= 0 {
 					position, _ = strconv.Atoi(format[m[2]:m[3]]) // the largest int, if it overflows
@@ -205,7 +207,7 @@ func quoteAll(texts []string, verb byte) []string {
 	return quoted
 }
 
-var plainName = regexp.MustCompile(`^[a-z_` + hole + `][a-z0-9_` + hole + `]*$`)
+var plainName = regexp.MustCompile(`^[a-z_` + sqltext.Hole + `][a-z0-9_` + sqltext.Hole + `]*$`)
 
 func concatenate(lefts, rights []string) []string {
 	if len(lefts)*len(rights) > maxTexts || totalSize(lefts)*len(rights)+totalSize(rights)*len(lefts) > maxTextBytes {
@@ -240,7 +242,7 @@ func bounded(texts []string) []string {
 // it is a literal its texts are only a forecast, in which a hole is taken for a name, a constant or a clause.
 func (w *walker) dynamic(sql argument) {
 	skeletons := sql.texts()
-	if w.Flags |= PrimaryOnly | ReadsAnySetting | TransactionTime | runsCode; !sql.literal || strings.Contains(skeletons[0], hole) {
+	if w.Flags |= PrimaryOnly | ReadsAnySetting | TransactionTime | runsCode; !sql.literal || strings.Contains(skeletons[0], sqltext.Hole) {
 		if w.Flags |= notProven | unseen; w.Flags&splices.hidden() == 0 && !sql.tame() {
 			w.Flags |= splices.hidden()
 		}
@@ -251,12 +253,12 @@ func (w *walker) dynamic(sql argument) {
 	for _, skeleton := range skeletons {
 		w.within(len(skeleton), func(inner *walker) {
 			s := inner.scan(skeleton)
-			for span, ok := s.statement(); ok; span, ok = s.statement() {
+			for span, ok := s.Statement(); ok; span, ok = s.Statement() {
 				text := skeleton[span.Start:span.End]
-				if span.Start > 0 && text == hole && strings.HasSuffix(skeleton, " "+hole) && strings.TrimSpace(skeleton[:span.Start]) != "" {
+				if span.Start > 0 && text == sqltext.Hole && strings.HasSuffix(skeleton, " "+sqltext.Hole) && strings.TrimSpace(skeleton[:span.Start]) != "" {
 					continue // the mark of a variable that was appended to
 				}
-				if !inner.sql(text) && !inner.sqlWithoutTail(text) && !inner.loosely(s.over(span)) {
+				if !inner.sql(text) && !inner.sqlWithoutTail(text) && !inner.loosely(s.Over(span)) {
 					inner.Flags |= Unknown
 				}
 			}
@@ -268,7 +270,7 @@ func (w *walker) dynamic(sql argument) {
 func (w *walker) sqlWithoutTail(text string) bool {
 	const mostClauses = 3
 	for range mostClauses {
-		trimmed, ok := strings.CutSuffix(text, " "+hole)
+		trimmed, ok := strings.CutSuffix(text, " "+sqltext.Hole)
 		if !ok || w.sql(trimmed) {
 			return ok
 		}

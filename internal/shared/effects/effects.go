@@ -4,7 +4,11 @@
 // assumed to do everything.
 package effects
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"holdfast/internal/shared/sqltext"
+)
 
 // Flags is a set of effects. A Plain statement without any is a proven read:
 // it may run on a standby, and it may run twice.
@@ -229,12 +233,8 @@ type Query struct {
 	timeInput atomic.Uint32 // see MayMakeTimeFromText
 }
 
-// Lexing is the session state that decides how text is cut into tokens.
-type Lexing struct {
-	BackslashEscapes bool   // standard_conforming_strings is off
-	Encoding         string // client_encoding, as the server reports it
-	Verbatim         bool   // the server takes text as it comes, with no conversion
-}
-
-// Span is the place of one statement in a text, without its semicolon.
-type Span struct{ Start, End int }
+// The types of package sqltext that this one takes and gives.
+type (
+	Lexing = sqltext.Lexing
+	Span   = sqltext.Span
+)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -15,7 +17,7 @@ var plainTypes = setOf(`bool int2 int4 int8 numeric oid text varchar bpchar name
 	date time timetz timestamp timestamptz interval`)
 
 // readBySetting matches what may be a date, a time, an interval of several fields, money, XML or an array with a NULL.
-var readBySetting = regexp.MustCompile(`(?is)\d\D+\d|\d{6}|\p{Sc}\d|<.*>|\{.*null|` + hole)
+var readBySetting = regexp.MustCompile(`(?is)\d\D+\d|\d{6}|\p{Sc}\d|<.*>|\{.*null|` + sqltext.Hole)
 
 // floatOperators make a float of integers.
 var floatOperators = setOf("^ |/ ||/")

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // The tests that need a server are in package effects_test, since the test kit
@@ -152,7 +154,7 @@ func ReadCases(t testing.TB) []Case {
 
 // Uncached is Analyze without its cache.
 func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
-	s := scanner{text: []byte(text), dialect: lexing.dialect()}
+	s := sqltext.Scanner{Text: []byte(text), Dialect: lexing.Dialect()}
 	if plain, _ := a.catalog.plainSelect(s, false); plain != nil {
 		return plain
 	}
@@ -161,7 +163,7 @@ func Uncached(a *Analyzer, text string, lexing Lexing) []Statement {
 
 // BothWays analyses text without the parser, if it can, and with it.
 func BothWays(a *Analyzer, text string) (plain, parsed []Statement) {
-	s := scanner{text: []byte(text)}
+	s := sqltext.Scanner{Text: []byte(text)}
 	if plain, _ = a.catalog.plainSelect(s, false); plain == nil {
 		return nil, nil
 	}

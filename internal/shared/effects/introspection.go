@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/sqltext"
 )
 
 // The views and functions with which a session looks at itself, or at the use of the database.
@@ -138,19 +139,19 @@ func (w *walker) viewNeeds(r *pg.RangeVar) Needs {
 
 // mayReadColumns tells whether the statement names one of these columns, or may take whole rows.
 func (w *walker) mayReadColumns(r *pg.RangeVar, columns []string) bool {
-	s := scanner{text: w.src.canonical}
+	s := sqltext.Scanner{Text: w.src.canonical}
 	row, mentions := cmp.Or(r.Alias.GetAliasname(), r.Relname), 0
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
 		ahead := s
-		next := ahead.code()
+		next := ahead.Code()
 		switch {
-		case s.is(t, "*") && !s.is(previous, "(") && (next.kind == tokenEnd || s.is(next, ",", ")", "from", "into")):
+		case s.Is(t, "*") && !s.Is(previous, "(") && (next.Kind == sqltext.End || s.Is(next, ",", ")", "from", "into")):
 			return true
-		case !t.isName():
-		case slices.Contains(columns, s.name(t)), s.is(t, "table") && (s.is(next, r.Relname) || s.is(next, "pg_catalog")):
+		case !t.IsName():
+		case slices.Contains(columns, s.Name(t)), s.Is(t, "table") && (s.Is(next, r.Relname) || s.Is(next, "pg_catalog")):
 			return true
-		case s.name(t) == row && !s.is(next, "."):
+		case s.Name(t) == row && !s.Is(next, "."):
 			mentions++
 		}
 	}
@@ -158,10 +159,10 @@ func (w *walker) mayReadColumns(r *pg.RangeVar, columns []string) bool {
 }
 
 // aliasFor returns what names a stand-in's result like the call's, if that is a whole column or table and has no name of its own.
-func (s *scanner) aliasFor(function string, previous token) string {
-	next := s.code()
-	if s.is(previous, "select", "distinct", "from", "join", "lateral", ",") &&
-		(next.kind == tokenEnd || s.is(next, ",", ")", "from", "into") || next.kind == tokenWord && !s.is(next, "with") && followsRelation[s.name(next)]) {
+func aliasFor(s *sqltext.Scanner, function string, previous sqltext.Token) string {
+	next := s.Code()
+	if s.Is(previous, "select", "distinct", "from", "join", "lateral", ",") &&
+		(next.Kind == sqltext.End || s.Is(next, ",", ")", "from", "into") || next.Kind == sqltext.Word && !s.Is(next, "with") && followsRelation[s.Name(next)]) {
 		return " as " + function
 	}
 	return ""

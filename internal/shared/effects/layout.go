@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // Column is a column whose value the server makes up in a way that a replay can repeat.
@@ -117,7 +119,7 @@ func (s Scope) reaches(qualifier, schema string) bool {
 	}
 	for entry := range strings.SplitSeq(s.Path, ",") {
 		name := strings.Trim(entry, "\" \t\n\r\f\v")
-		if strings.EqualFold(name, schema) || strings.ContainsAny(schema, `," `) || len(name) > maxNameLength || !IsASCII(name) ||
+		if strings.EqualFold(name, schema) || strings.ContainsAny(schema, `," `) || len(name) > sqltext.MaxNameLength || !IsASCII(name) ||
 			name == "$user" && slices.Contains(s.catalog.RoleSchemas, schema) {
 			return true
 		}
@@ -139,7 +141,7 @@ func (s Scope) Sequences(regclass string) (oids []uint32) {
 	if _, err := strconv.ParseUint(regclass, 10, 32); err == nil {
 		return s.Drawing(regclass, s.Lexing).Sequences
 	}
-	if schema, name, ok := splitQualified(regclass, s.Lexing.dialect()); ok {
+	if schema, name, ok := sqltext.SplitQualified(regclass, s.Lexing.Dialect()); ok {
 		for _, u := range s.relations(schema, name) {
 			if u.Sequence {
 				oids = append(oids, u.node(u.ID.at(actAdvance)).Sequences...)
@@ -205,7 +207,7 @@ func (t *Target) ByCurrvals() *Target {
 
 // TargetNamed is Target for the text of a regclass.
 func (s Scope) TargetNamed(regclass string) *Target {
-	if schema, name, ok := splitQualified(regclass, s.Lexing.dialect()); ok {
+	if schema, name, ok := sqltext.SplitQualified(regclass, s.Lexing.Dialect()); ok {
 		return s.Target(schema, name)
 	}
 	return nil

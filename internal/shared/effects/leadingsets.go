@@ -1,79 +1,83 @@
 package effects
 
+import "holdfast/internal/shared/sqltext"
+
 // BeginsBySetting reports whether one statement gives a setting a value before it can read any. It knows a SELECT of nothing
 // but a list that begins with calls of set_config, and a DO block that begins by performing such lists and traps no error.
 func BeginsBySetting(text []byte, name string, lexing Lexing) bool {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	first := s.code()
-	if s.is(first, "select") {
-		sets, _ := s.leadingSets(name)
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	first := s.Code()
+	if s.Is(first, "select") {
+		sets, _ := leadingSets(&s, name)
 		return sets
 	}
-	body := s.code()
-	if !s.is(first, "do") || body.kind != tokenString || !s.endsStatement(s.code()) {
+	body := s.Code()
+	if !s.Is(first, "do") || body.Kind != sqltext.String || !endsStatement(&s, s.Code()) {
 		return false
 	}
-	s = scanner{text: []byte(s.value(body)), dialect: lexing.dialect()}
-	if !s.is(s.code(), "begin") {
+	s = sqltext.Scanner{Text: []byte(s.Value(body)), Dialect: lexing.Dialect()}
+	if !s.Is(s.Code(), "begin") {
 		return false
 	}
 	sets := false
-	for more := true; more && !sets && s.is(s.code(), "perform"); {
-		sets, more = s.leadingSets(name)
+	for more := true; more && !sets && s.Is(s.Code(), "perform"); {
+		sets, more = leadingSets(&s, name)
 	}
-	for t := s.code(); sets && t.kind != tokenEnd; t = s.code() {
-		sets = !s.is(t, "exception", "commit", "rollback") // which could bring back an earlier value
+	for t := s.Code(); sets && t.Kind != sqltext.End; t = s.Code() {
+		sets = !s.Is(t, "exception", "commit", "rollback") // which could bring back an earlier value
 	}
 	return sets
 }
 
-func (s *scanner) endsStatement(t token) bool { return t.kind == tokenEnd || s.is(t, ";") }
+func endsStatement(s *sqltext.Scanner, t sqltext.Token) bool {
+	return t.Kind == sqltext.End || s.Is(t, ";")
+}
 
 // leadingSets reads a select list to the end of its statement. only says that it has nothing but such calls.
-func (s *scanner) leadingSets(name string) (sets, only bool) {
+func leadingSets(s *sqltext.Scanner, name string) (sets, only bool) {
 	for {
 		start := *s
-		set, plain := s.plainSet()
-		next := s.code()
-		if s.is(next, "as") && s.code().isName() {
-			next = s.code()
+		set, plain := plainSet(s)
+		next := s.Code()
+		if s.Is(next, "as") && s.Code().IsName() {
+			next = s.Code()
 		}
-		if !plain || !s.is(next, ",") && !s.endsStatement(next) {
+		if !plain || !s.Is(next, ",") && !endsStatement(s, next) {
 			*s = start
 			break
 		}
-		if sets = sets || set == name; s.endsStatement(next) {
+		if sets = sets || set == name; endsStatement(s, next) {
 			return sets, true
 		}
 	}
-	for t := s.code(); sets && !s.endsStatement(t); t = s.code() {
+	for t := s.Code(); sets && !endsStatement(s, t); t = s.Code() {
 		// A clause, an aggregate or a function that returns a set is computed ahead of the list.
-		sets = !s.is(t, "from", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "union", "intersect", "except") &&
-			(!t.isName() || !s.opensCall() || s.is(t, "current_setting", "set_config", "nullif", "coalesce", "cast"))
+		sets = !s.Is(t, "from", "where", "group", "having", "window", "order", "limit", "offset", "fetch", "union", "intersect", "except") &&
+			(!t.IsName() || !opensCall(s) || s.Is(t, "current_setting", "set_config", "nullif", "coalesce", "cast"))
 	}
 	return sets, false
 }
 
-func (s *scanner) opensCall() bool {
+func opensCall(s *sqltext.Scanner) bool {
 	ahead := *s
-	return ahead.is(ahead.code(), "(")
+	return ahead.Is(ahead.Code(), "(")
 }
 
 // plainSet reads a call of set_config with a constant name, whose other arguments call nothing.
-func (s *scanner) plainSet() (name string, plain bool) {
-	t := s.code()
-	if s.is(t, "pg_catalog") && s.is(s.code(), ".") {
-		t = s.code()
+func plainSet(s *sqltext.Scanner) (name string, plain bool) {
+	t := s.Code()
+	if s.Is(t, "pg_catalog") && s.Is(s.Code(), ".") {
+		t = s.Code()
 	}
-	if !s.is(t, "set_config") || !s.is(s.code(), "(") {
+	if !s.Is(t, "set_config") || !s.Is(s.Code(), "(") {
 		return "", false
 	}
-	first := s.code()
-	if first.kind != tokenString || !s.is(s.code(), ",") {
+	first := s.Code()
+	if first.Kind != sqltext.String || !s.Is(s.Code(), ",") {
 		return "", false
 	}
-	for !s.is(t, "(", ")") && !s.endsStatement(t) {
-		t = s.code()
+	for !s.Is(t, "(", ")") && !endsStatement(s, t) {
+		t = s.Code()
 	}
-	return LowerASCII(s.value(first)), s.is(t, ")")
+	return LowerASCII(s.Value(first)), s.Is(t, ")")
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -30,7 +32,7 @@ func (w *walker) constantText(node *pg.Node) (text string, constant bool) {
 		return "", false
 	}
 	texts := w.texts(node)
-	return texts[0], len(texts) == 1 && !strings.Contains(texts[0], hole)
+	return texts[0], len(texts) == 1 && !strings.Contains(texts[0], sqltext.Hole)
 }
 
 // readLeniently analyses such a call, and the constants beside it. It returns true.

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/sqltext"
 )
 
 // firstUserOID is the lowest OID of an object that initdb did not make.
@@ -281,7 +282,7 @@ func (l *loader) systemRelation(u *unit, kind byte) {
 	}
 	if kind != 'v' {
 		for _, a := range []action{actInsert, actUpdate, actDelete} {
-			l.node(u.ID.at(a)).facts = facts{Flags: Schema, Changes: []string{hole}}
+			l.node(u.ID.at(a)).facts = facts{Flags: Schema, Changes: []string{sqltext.Hole}}
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/zeebo/xxh3"
 )
@@ -40,7 +42,7 @@ func (w *walker) listTables(tree *pg.Node) {
 
 func (w *walker) listTable(schema, name string) {
 	st := w.top
-	if strings.Contains(schema+name, `"`) || strings.Contains(schema+name, hole) {
+	if strings.Contains(schema+name, `"`) || strings.Contains(schema+name, sqltext.Hole) {
 		st.Detachable = false
 		return
 	}

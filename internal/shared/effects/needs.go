@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/sqltext"
 )
 
 // Needs is a set of things that a backend would answer for itself, and that only the proxy knows of a session.
@@ -157,13 +158,13 @@ func (a *Analyzer) Shadowed(path string) (views []string) {
 
 // MayBeShadowed returns a view that a text names without its schema, and whose name a user's relation has too.
 func (a *Analyzer) MayBeShadowed(text []byte, lexing Lexing) string {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if !t.isName() || s.is(previous, ".") {
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
+		if !t.IsName() || s.Is(previous, ".") {
 			continue
 		}
-		name := s.name(t)
+		name := s.Name(t)
 		if _, is := standInViews[name]; is && slices.ContainsFunc(a.catalog.named(name).relations, func(r *relation) bool { return r.Schema != "pg_catalog" && r.Schema != "" }) {
 			return name
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"strconv"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // The catalog stores views, rules, defaults and the like as node trees:
@@ -340,7 +342,7 @@ func (n treeNode) constant() string {
 	case n.dataType == typeBool:
 		return strconv.FormatBool(strings.Trim(string(n.datum), "\x00") != "")
 	}
-	return hole
+	return sqltext.Hole
 }
 
 func parseOID[T string | []byte](text T) uint32 {

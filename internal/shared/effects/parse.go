@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"runtime"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -85,15 +87,15 @@ var ErrTooDeep = errors.New("statement is nested too deeply")
 // Parse is the parser's own Parse for any input: it refuses with ErrTooDeep a
 // text that would overrun the parser's stack. Other errors are the parser's.
 func Parse(text string) (*pg.ParseResult, error) {
-	s := scanner{text: []byte(text)}
-	var depth depthGauge
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if !depth.add(&s, previous, t) {
+	s := sqltext.Scanner{Text: []byte(text)}
+	var depth sqltext.DepthGauge
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
+		if !depth.Add(&s, previous, t) {
 			return nil, ErrTooDeep
 		}
 	}
-	if !depth.finish() {
+	if !depth.Finish() {
 		return nil, ErrTooDeep
 	}
 	defer takeParserSlot()()

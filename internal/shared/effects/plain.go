@@ -3,6 +3,8 @@ package effects
 import (
 	"bytes"
 	"sync"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // Applications that build their queries can send endless shapes, and nearly all
@@ -55,15 +57,15 @@ const (
 // plainReader reads a plain SELECT without the parser.
 type plainReader struct {
 	walker
-	scanner
+	sqltext.Scanner
 	places               []uint8 // one for each open bracket, and one for the statement
-	before, token, ahead token
+	before, token, ahead sqltext.Token
 	calling              bool // the last name was a call's, or its FILTER or OVER
 	closedCall           bool // the last bracket that closed was of such a name
 	wantsRelation        bool
 
 	// Space for what would otherwise be allocated for each text.
-	lowerCaseSpace [maxNameLength]byte
+	lowerCaseSpace [sqltext.MaxNameLength]byte
 	placeSpace     [8]uint8
 	nameSpace      [32]string
 	ownAnalysis    analysis
@@ -78,9 +80,9 @@ var noEffects = []Statement{{}}
 
 // plainSelect analyses text if it is one plain SELECT, and otherwise returns nil.
 // If hurried, it also returns nil rather than read a function's body.
-func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
-	first := s.code()
-	if !s.is(first, "select") {
+func (c *catalog) plainSelect(s sqltext.Scanner, hurried bool) ([]Statement, *basis) {
+	first := s.Code()
+	if !s.Is(first, "select") {
 		return nil, nil
 	}
 	r := plainReaders.Get().(*plainReader)
@@ -89,14 +91,14 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 		plainReaders.Put(r)
 	}()
 	r.analysis, r.top, r.src = &r.ownAnalysis, &r.ownStatement, &r.ownSource
-	r.catalog, r.hurried, r.scanner, r.ownSource.scanner, r.ahead = c, hurried, s, s, first
+	r.catalog, r.hurried, r.Scanner, r.ownSource.Scanner, r.ahead = c, hurried, s, s, first
 	r.places = append(r.placeSpace[:0], inSelectList)
 	if r.ownAnalysis.names = append(r.nameSpace[:0], anyWord); r.anyActs(c.keywordCasts) {
 		return nil, nil
 	}
 	r.use(c.Always)
 	r.top.Detachable = true
-	for r.advance(); r.token.kind != tokenEnd; r.advance() {
+	for r.advance(); r.token.Kind != sqltext.End; r.advance() {
 		if !r.read() {
 			return nil, nil
 		}
@@ -118,27 +120,27 @@ func (c *catalog) plainSelect(s scanner, hurried bool) ([]Statement, *basis) {
 }
 
 func (r *plainReader) advance() {
-	r.before, r.token, r.ahead = r.token, r.ahead, r.scanner.code()
+	r.before, r.token, r.ahead = r.token, r.ahead, r.Scanner.Code()
 }
 
 // read takes the current token, and tells whether the statement is still plain.
 func (r *plainReader) read() bool {
 	place := &r.places[len(r.places)-1]
 	t := r.token
-	switch c := r.text[t.start]; {
-	case t.isName():
-		if r.is(t, "cast") {
+	switch c := r.Text[t.Start]; {
+	case t.IsName():
+		if r.Is(t, "cast") {
 			r.usesUnnamed()
 		}
 		return r.readName(place)
-	case (c == '(' || c == '[') && r.wantsRelation && !r.is(r.ahead, "select"):
+	case (c == '(' || c == '[') && r.wantsRelation && !r.Is(r.ahead, "select"):
 		r.places = append(r.places, inFrom)
-		return !r.is(r.before, "join") // which can be a function's name
+		return !r.Is(r.before, "join") // which can be a function's name
 	case c == '(' && r.calling:
 		r.places, r.calling = append(r.places, inCall), false
 	case c == '(' || c == '[':
 		r.places, r.wantsRelation = append(r.places, inExpression), false
-	case r.wantsRelation, t.kind == tokenBad:
+	case r.wantsRelation, t.Kind == sqltext.Bad:
 		return false
 	case c == ')' || c == ']':
 		r.places, r.closedCall = r.places[:len(r.places)-1], *place == inCall
@@ -146,14 +148,14 @@ func (r *plainReader) read() bool {
 	case c == ',':
 		r.wantsRelation = *place == inFrom
 	case c == ';':
-		return r.ahead.kind == tokenEnd
-	case c == '.' && t.kind == tokenPunct:
-		return r.before.isName() // otherwise it may call a function on a scalar
+		return r.ahead.Kind == sqltext.End
+	case c == '.' && t.Kind == sqltext.Punct:
+		return r.before.IsName() // otherwise it may call a function on a scalar
 	case c == ':':
 		r.usesUnnamed()
-	case t.kind == tokenOperator:
-		r.looseOperator(r.bytes(t))
-	case t.kind == tokenString && r.mayMeanNow(t):
+	case t.Kind == sqltext.Operator:
+		r.looseOperator(r.Bytes(t))
+	case t.Kind == sqltext.String && r.MayMeanNow(t):
 		r.Flags |= TransactionTime
 	}
 	return true
@@ -162,12 +164,12 @@ func (r *plainReader) read() bool {
 // plainName returns the current token's name until the next call, or nil if it
 // is too unusual.
 func (r *plainReader) plainName() []byte {
-	text := r.bytes(r.token)
-	if len(text) > maxNameLength || !IsASCII(text) || !r.token.isName() {
+	text := r.Bytes(r.token)
+	if len(text) > sqltext.MaxNameLength || !IsASCII(text) || !r.token.IsName() {
 		return nil
 	}
-	if r.token.kind == tokenWord {
-		return r.appendLower(r.lowerCaseSpace[:0], text)
+	if r.token.Kind == sqltext.Word {
+		return r.AppendLower(r.lowerCaseSpace[:0], text)
 	}
 	if name := text[1 : len(text)-1]; text[0] == '"' && !bytes.Contains(name, text[:1]) {
 		return name
@@ -181,15 +183,15 @@ func (r *plainReader) readName(place *uint8) bool {
 	if len(name) == 0 || !r.wantsRelation && r.typeActs(name) || isCommandID(string(name)) {
 		return false
 	}
-	meaning, qualified, called := cueNone, r.is(r.before, "."), r.is(r.ahead, "(")
-	if called || qualified || r.is(r.before, ":", "::", "as") {
+	meaning, qualified, called := cueNone, r.Is(r.before, "."), r.Is(r.ahead, "(")
+	if called || qualified || r.Is(r.before, ":", "::", "as") {
 		r.mayConvertTo(string(name))
 	}
-	if r.token.kind == tokenWord && !qualified {
+	if r.token.Kind == sqltext.Word && !qualified {
 		meaning = cues[string(name)]
 	}
 	switch {
-	case meaning == cueUnusual, meaning != cueNone && (r.wantsRelation || r.is(r.before, "as")):
+	case meaning == cueUnusual, meaning != cueNone && (r.wantsRelation || r.Is(r.before, "as")):
 		return false
 	case r.wantsRelation:
 		return r.readRelation(string(name))
@@ -197,7 +199,7 @@ func (r *plainReader) readName(place *uint8) bool {
 		*place = inSelectList
 	case meaning == cueFrom && *place == inSelectList:
 		*place, r.wantsRelation = inFrom, true
-		return !r.is(r.before, "distinct") // IS DISTINCT FROM, or a label
+		return !r.Is(r.before, "distinct") // IS DISTINCT FROM, or a label
 	case meaning == cueJoin:
 		r.wantsRelation = true
 		return *place == inFrom
@@ -205,8 +207,8 @@ func (r *plainReader) readName(place *uint8) bool {
 		*place = inExpression
 	case meaning == cueTime:
 		r.Flags |= TransactionTime
-	case meaning == cueBy && r.is(r.before, "order", "group", "partition"):
-	case meaning == cueAfterCall && r.closedCall && r.is(r.before, ")"):
+	case meaning == cueBy && r.Is(r.before, "order", "group", "partition"):
+	case meaning == cueAfterCall && r.closedCall && r.Is(r.before, ")"):
 		r.calling = called
 	case called && meaning != cueOpens && meaning != cueClause && meaning != cueFrom:
 		r.calling = true
@@ -219,7 +221,7 @@ func (r *plainReader) readName(place *uint8) bool {
 
 func (r *plainReader) readRelation(name string) bool {
 	schema := ""
-	if r.is(r.ahead, ".") {
+	if r.Is(r.ahead, ".") {
 		r.advance()
 		r.advance()
 		if schema, name = name, string(r.plainName()); name == "" {
@@ -232,7 +234,7 @@ func (r *plainReader) readRelation(name string) bool {
 	r.wantsRelation, r.Flags = false, r.Flags|leans
 	r.act(schema, name, actRead)
 	r.listTable(schema, name)
-	return !r.is(r.ahead, ".", "(")
+	return !r.Is(r.ahead, ".", "(")
 }
 
 func (r *plainReader) readCall(name string) bool {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -58,14 +60,14 @@ func (vs variables) texts(name string) []string {
 	texts := bounded(slices.Concat(v.earlier, v.latest))
 	if v.appended {
 		// Pieces may have been skipped or repeated, so no value is exact.
-		return concatenate(texts, []string{" " + hole})
+		return concatenate(texts, []string{" " + sqltext.Hole})
 	}
 	return texts
 }
 
 func (w *walker) plpgsqlBody(text string, params variables) {
 	w.within(len(text), func(inner *walker) {
-		body := cutter{scanner: inner.scan(text), variables: variables{}}
+		body := cutter{Scanner: inner.scan(text), variables: variables{}}
 		maps.Copy(body.variables, params)
 		inner.noteBody(text)
 		defer inner.noteTrap(&body, len(inner.Currvals))
@@ -84,7 +86,7 @@ func (w *walker) plpgsqlBody(text string, params variables) {
 			inner.assign(p)
 		}
 		sets, after := len(inner.Sets), len(inner.Uses)
-		loops := slices.ContainsFunc(body.tokens, func(t token) bool { return body.is(t, "loop", "cursor", "open") })
+		loops := slices.ContainsFunc(body.tokens, func(t sqltext.Token) bool { return body.Is(t, "loop", "cursor", "open") })
 		for _, p := range body.pieces {
 			if inner.inCondition, inner.storesValue = p.decides, p.assigns == "new"; !inner.sql(p.sql) {
 				inner.Flags |= Unknown
@@ -151,8 +153,8 @@ func (w *walker) valueOf(p piece) argument {
 
 // cutter cuts a PL/pgSQL body into pieces.
 type cutter struct {
-	scanner
-	tokens    []token
+	sqltext.Scanner
+	tokens    []sqltext.Token
 	declaring bool
 	notices   bool // it has a RAISE that is no error
 
@@ -173,8 +175,8 @@ type cutter struct {
 
 // cut tells whether the body could be read.
 func (c *cutter) cut() bool {
-	for t := c.code(); t.kind != tokenEnd; t = c.code() {
-		if t.kind == tokenBad {
+	for t := c.Code(); t.Kind != sqltext.End; t = c.Code() {
+		if t.Kind == sqltext.Bad {
 			return false
 		}
 		c.tokens = append(c.tokens, t)
@@ -187,15 +189,15 @@ func (c *cutter) cut() bool {
 
 // until splits tokens at the first of these words or symbols outside brackets.
 // The second part starts with it, and is empty if there is none.
-func (c *cutter) until(tokens []token, stops ...string) (before, rest []token) {
+func (c *cutter) until(tokens []sqltext.Token, stops ...string) (before, rest []sqltext.Token) {
 	depth := 0
 	for i, t := range tokens {
 		switch {
-		case depth == 0 && c.is(t, stops...) && (i == 0 || t.kind != tokenWord || !c.is(tokens[i-1], ".")):
+		case depth == 0 && c.Is(t, stops...) && (i == 0 || t.Kind != sqltext.Word || !c.Is(tokens[i-1], ".")):
 			return tokens[:i], tokens[i:]
-		case c.is(t, "(", "["):
+		case c.Is(t, "(", "["):
 			depth++
-		case c.is(t, ")", "]"):
+		case c.Is(t, ")", "]"):
 			depth--
 		}
 	}
@@ -203,28 +205,28 @@ func (c *cutter) until(tokens []token, stops ...string) (before, rest []token) {
 }
 
 // starts tells whether tokens start with one of these words or symbols.
-func (c *cutter) starts(tokens []token, spellings ...string) bool {
-	return len(tokens) > 0 && c.is(tokens[0], spellings...)
+func (c *cutter) starts(tokens []sqltext.Token, spellings ...string) bool {
+	return len(tokens) > 0 && c.Is(tokens[0], spellings...)
 }
 
-func drop(tokens []token, n int) []token { return tokens[min(n, len(tokens)):] }
+func drop(tokens []sqltext.Token, n int) []sqltext.Token { return tokens[min(n, len(tokens)):] }
 
-func (c *cutter) textOf(tokens []token) string {
+func (c *cutter) textOf(tokens []sqltext.Token) string {
 	if len(tokens) == 0 {
 		return ""
 	}
-	return string(c.text[tokens[0].start:tokens[len(tokens)-1].end])
+	return string(c.Text[tokens[0].Start:tokens[len(tokens)-1].End])
 }
 
 // expression adds a piece that computes tokens, which may be a list.
-func (c *cutter) expression(tokens []token) {
+func (c *cutter) expression(tokens []sqltext.Token) {
 	if len(tokens) > 0 {
 		c.pieces = append(c.pieces, piece{sql: "select " + c.textOf(tokens)})
 	}
 }
 
 // spoil notes that the variables among tokens get values that are not followed.
-func (c *cutter) spoil(tokens []token) {
+func (c *cutter) spoil(tokens []sqltext.Token) {
 	for _, t := range tokens {
 		if v := c.variables[c.variableName(t)]; v != nil {
 			v.spoiled, v.argument = true, false
@@ -235,45 +237,45 @@ func (c *cutter) spoil(tokens []token) {
 }
 
 // variableName returns the name of the variable that t may be, or "".
-func (c *cutter) variableName(t token) string {
+func (c *cutter) variableName(t sqltext.Token) string {
 	switch {
-	case t.isName():
-		return c.name(t)
-	case t.kind == tokenParam:
-		return string(c.bytes(t))
+	case t.IsName():
+		return c.Name(t)
+	case t.Kind == sqltext.Param:
+		return string(c.Bytes(t))
 	}
 	return ""
 }
 
 // step reads a statement, or the head of a compound one, and returns the rest.
-func (c *cutter) step(tokens []token) []token {
+func (c *cutter) step(tokens []sqltext.Token) []sqltext.Token {
 	first := tokens[0]
 	switch {
-	case c.is(first, "<<", "#"): // a label or a compiler option
+	case c.Is(first, "<<", "#"): // a label or a compiler option
 		return drop(tokens, 3)
-	case c.is(first, "declare", "begin"):
-		c.declaring = c.is(first, "declare")
+	case c.Is(first, "declare", "begin"):
+		c.declaring = c.Is(first, "declare")
 		return tokens[1:]
 	case c.declaring, c.isAssignment(tokens):
-	case c.is(first, "exception"):
+	case c.Is(first, "exception"):
 		c.flags |= leans | undoes.hidden() // whether a write fails can depend on rows that it does not lock
 		return tokens[1:]
-	case c.is(first, "loop", "else", "then"):
+	case c.Is(first, "loop", "else", "then"):
 		return tokens[1:]
-	case c.is(first, "if", "elsif", "elseif", "when", "while", "case"):
-		stop := cmp.Or(map[string]string{"while": "loop", "case": "when"}[c.name(first)], "then")
+	case c.Is(first, "if", "elsif", "elseif", "when", "while", "case"):
+		stop := cmp.Or(map[string]string{"while": "loop", "case": "when"}[c.Name(first)], "then")
 		condition, rest := c.until(tokens[1:], stop)
 		if slices.ContainsFunc(condition, c.namesCancel) {
 			c.flags |= SeesTimeout
 		}
-		c.trapsUndefined = c.trapsUndefined || c.is(first, "when") && slices.ContainsFunc(condition, c.namesUndefined)
-		if c.expression(condition); len(condition) > 0 && !c.is(first, "when", "case") {
+		c.trapsUndefined = c.trapsUndefined || c.Is(first, "when") && slices.ContainsFunc(condition, c.namesUndefined)
+		if c.expression(condition); len(condition) > 0 && !c.Is(first, "when", "case") {
 			c.pieces[len(c.pieces)-1].decides = true
 		}
 		return rest
-	case c.is(first, "for", "foreach"):
+	case c.Is(first, "for", "foreach"):
 		head, rest := c.until(tokens[1:], "loop")
-		c.loop(head, c.is(first, "foreach"))
+		c.loop(head, c.Is(first, "foreach"))
 		return rest
 	}
 	statement, rest := c.until(tokens, ";")
@@ -284,7 +286,7 @@ func (c *cutter) step(tokens []token) []token {
 	case c.isAssignment(statement):
 		c.assignment(statement)
 	default:
-		if c.is(first, "open") {
+		if c.Is(first, "open") {
 			c.flags |= opens
 		}
 		c.simple(statement)
@@ -293,23 +295,23 @@ func (c *cutter) step(tokens []token) []token {
 }
 
 // namesCancel reports whether t may be the condition of a handler that traps a cancel, which OTHERS does not.
-func (c *cutter) namesCancel(t token) bool {
-	text := strings.ToLower(string(c.bytes(t)))
+func (c *cutter) namesCancel(t sqltext.Token) bool {
+	text := strings.ToLower(string(c.Bytes(t)))
 	return slices.ContainsFunc([]string{"query_canceled", "operator_intervention", "57014", "57000"}, func(name string) bool { return strings.Contains(text, name) })
 }
 
 // assignedValue splits at the := or = of an assignment. The scanner may have
 // joined a sign to the =, which makes no difference to effects.
-func (c *cutter) assignedValue(tokens []token) (target, value []token) {
+func (c *cutter) assignedValue(tokens []sqltext.Token) (target, value []sqltext.Token) {
 	target, value = c.until(tokens, ":=", "=", "=-", "=+", "default", ";")
 	return target, drop(value, 1)
 }
 
-func (c *cutter) isAssignment(tokens []token) bool {
-	return len(tokens) > 1 && c.variableName(tokens[0]) != "" && c.is(tokens[1], ":=", "=", "=-", "=+", ".", "[")
+func (c *cutter) isAssignment(tokens []sqltext.Token) bool {
+	return len(tokens) > 1 && c.variableName(tokens[0]) != "" && c.Is(tokens[1], ":=", "=", "=-", "=+", ".", "[")
 }
 
-func (c *cutter) assignment(tokens []token) {
+func (c *cutter) assignment(tokens []sqltext.Token) {
 	target, value := c.assignedValue(tokens)
 	if len(target) > 1 {
 		c.expression(target)
@@ -320,22 +322,22 @@ func (c *cutter) assignment(tokens []token) {
 	}
 }
 
-func (c *cutter) give(target, value []token) {
+func (c *cutter) give(target, value []sqltext.Token) {
 	if len(value) == 0 {
 		return
 	}
 	p := piece{sql: "select " + c.textOf(value)}
-	if len(value) != 1 || !c.is(value[0], "null") {
+	if len(value) != 1 || !c.Is(value[0], "null") {
 		p.assigns = c.variableName(target[0])
 		c.changesUnlisted = c.changesUnlisted || c.variables[p.assigns] == nil
-		p.appends = slices.ContainsFunc(value, func(t token) bool { return c.variableName(t) == p.assigns })
+		p.appends = slices.ContainsFunc(value, func(t sqltext.Token) bool { return c.variableName(t) == p.assigns })
 	}
 	c.pieces = append(c.pieces, p)
 	c.stores(target)
 }
 
-func (c *cutter) declaration(tokens []token) {
-	if !tokens[0].isName() {
+func (c *cutter) declaration(tokens []sqltext.Token) {
+	if !tokens[0].IsName() {
 		return
 	}
 	if head, query := c.until(tokens[1:], "for", "is"); c.starts(head, "alias") {
@@ -352,7 +354,7 @@ func (c *cutter) declaration(tokens []token) {
 	c.declared = append(c.declared, declared{tokens[:1], typeName})
 	known := len(c.columns)
 	c.noteTypes(typeName)
-	name := c.name(tokens[0])
+	name := c.Name(tokens[0])
 	if v := c.variables[name]; v != nil {
 		v.column = ""
 	} else if c.variables[name] = (&variable{}); len(c.columns) > known {
@@ -369,32 +371,32 @@ func (c *cutter) declaration(tokens []token) {
 }
 
 // noteTypes takes each name for that of a type.
-func (c *cutter) noteTypes(tokens []token) {
+func (c *cutter) noteTypes(tokens []sqltext.Token) {
 	for i, t := range tokens {
-		if !t.isName() {
+		if !t.IsName() {
 			continue
 		}
-		if rest := tokens[i+1:]; len(rest) > 3 && c.is(rest[0], ".") && rest[1].isName() && c.is(rest[2], "%") && c.is(rest[3], "type") {
-			c.columns = append(c.columns, columnOf(c.name(t), c.name(rest[1])))
+		if rest := tokens[i+1:]; len(rest) > 3 && c.Is(rest[0], ".") && rest[1].IsName() && c.Is(rest[2], "%") && c.Is(rest[3], "type") {
+			c.columns = append(c.columns, columnOf(c.Name(t), c.Name(rest[1])))
 		}
-		if c.types = append(c.types, c.name(t)); i == 0 || !c.is(tokens[i-1], ".") {
-			c.unqualified = append(c.unqualified, c.name(t))
-		} else if i > 1 && tokens[i-2].isName() {
-			c.qualified = append(c.qualified, [2]string{c.name(tokens[i-2]), c.name(t)})
+		if c.types = append(c.types, c.Name(t)); i == 0 || !c.Is(tokens[i-1], ".") {
+			c.unqualified = append(c.unqualified, c.Name(t))
+		} else if i > 1 && tokens[i-2].IsName() {
+			c.qualified = append(c.qualified, [2]string{c.Name(tokens[i-2]), c.Name(t)})
 		}
 	}
 }
 
-func (c *cutter) alias(name token, of []token) {
-	if len(of) != 1 || c.variables[c.name(name)] != nil {
-		c.spoil(append([]token{name}, of...))
+func (c *cutter) alias(name sqltext.Token, of []sqltext.Token) {
+	if len(of) != 1 || c.variables[c.Name(name)] != nil {
+		c.spoil(append([]sqltext.Token{name}, of...))
 	} else if v := c.variables[c.variableName(of[0])]; v != nil {
-		c.variables[c.name(name)] = v
+		c.variables[c.Name(name)] = v
 	}
 }
 
 // loop reads what stands between FOR and LOOP.
-func (c *cutter) loop(head []token, overArray bool) {
+func (c *cutter) loop(head []sqltext.Token, overArray bool) {
 	targets, source := c.until(head, "in")
 	c.spoil(targets)
 	c.storesUnknown(targets)
@@ -417,16 +419,16 @@ func (c *cutter) loop(head []token, overArray bool) {
 	}
 }
 
-func (c *cutter) cursorArguments(tokens []token) {
+func (c *cutter) cursorArguments(tokens []sqltext.Token) {
 	if len(tokens) > 0 {
 		c.pieces = append(c.pieces, piece{sql: "select pg_catalog.concat" + c.textOf(tokens)})
 	}
 }
 
 // simple reads a statement that ends with its semicolon.
-func (c *cutter) simple(tokens []token) {
+func (c *cutter) simple(tokens []sqltext.Token) {
 	rest := tokens[1:]
-	switch word := strings.ToLower(string(c.bytes(tokens[0]))); word {
+	switch word := strings.ToLower(string(c.Bytes(tokens[0]))); word {
 	case "end", "null":
 	case "get":
 		c.spoil(rest)
@@ -458,7 +460,7 @@ func (c *cutter) simple(tokens []token) {
 		c.flags |= PrimaryOnly | fetches
 		c.spoil(rest)
 		c.storesUnknown(rest)
-		if count, from := c.until(rest, "from", "in"); len(from) > 0 && len(count) > 1 && !c.is(count[1], "all") {
+		if count, from := c.until(rest, "from", "in"); len(from) > 0 && len(count) > 1 && !c.Is(count[1], "all") {
 			if c.starts(count, "absolute", "relative", "forward", "backward") {
 				count = count[1:]
 			}
@@ -473,13 +475,13 @@ func (c *cutter) simple(tokens []token) {
 	}
 }
 
-func (c *cutter) result(value []token) {
+func (c *cutter) result(value []sqltext.Token) {
 	if c.expression(value); len(value) > 0 {
 		c.stores(nil)
 	}
 }
 
-func (c *cutter) raise(tokens []token) {
+func (c *cutter) raise(tokens []sqltext.Token) {
 	if c.starts(tokens, "debug", "log", "info", "notice", "warning", "exception") {
 		c.notices = c.notices || !c.starts(tokens, "exception")
 		tokens = tokens[1:]
@@ -488,24 +490,24 @@ func (c *cutter) raise(tokens []token) {
 	_, values := c.until(message, ",")
 	c.expression(drop(values, 1))
 	for len(options) > 0 {
-		var option []token
+		var option []sqltext.Token
 		option, options = c.until(options[1:], ",")
 		c.expression(drop(option, 2))
 	}
 }
 
 // query reads an SQL statement, or an EXECUTE that makes one.
-func (c *cutter) query(tokens []token) {
+func (c *cutter) query(tokens []sqltext.Token) {
 	before, after := c.withoutInto(tokens)
 	targets := tokens[len(before) : len(tokens)-len(after)]
 	if !c.starts(before, "execute") {
 		p := piece{sql: c.textOf(before) + " " + c.textOf(after)}
-		if len(targets) == 2 && targets[1].isName() {
-			p.assigns = c.name(targets[1])
+		if len(targets) == 2 && targets[1].IsName() {
+			p.assigns = c.Name(targets[1])
 		} else {
 			c.spoil(targets)
 		}
-		if c.pieces = append(c.pieces, p); len(targets) > 1 && c.is(targets[1], "strict") {
+		if c.pieces = append(c.pieces, p); len(targets) > 1 && c.Is(targets[1], "strict") {
 			c.stores(targets[2:])
 		} else if len(targets) > 1 {
 			c.stores(targets[1:])
@@ -521,9 +523,9 @@ func (c *cutter) query(tokens []token) {
 }
 
 // withoutInto returns the tokens on either side of INTO and its variables.
-func (c *cutter) withoutInto(tokens []token) (before, after []token) {
-	for i := 1; i < len(tokens) && !c.is(tokens[0], "import"); i++ {
-		if !c.is(tokens[i], "into") || c.is(tokens[i-1], "insert", "merge") {
+func (c *cutter) withoutInto(tokens []sqltext.Token) (before, after []sqltext.Token) {
+	for i := 1; i < len(tokens) && !c.Is(tokens[0], "import"); i++ {
+		if !c.Is(tokens[i], "into") || c.Is(tokens[i-1], "insert", "merge") {
 			continue
 		}
 		after = tokens[i+1:]

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"regexp"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // FindPrepare returns the last statement of text that is a PREPARE of this name, or nil.
 func FindPrepare(text []byte, name string, lexing Lexing) (found []byte) {
-	all := scanner{text: text, dialect: lexing.dialect()}
-	for span, ok := all.statement(); ok; span, ok = all.statement() {
-		s := all.over(span)
-		if first, t := s.code(), s.code(); s.is(first, "prepare") && t.isName() && strings.HasPrefix(s.name(t), name) &&
-			(len(name) == maxNameLength || s.name(t) == name) {
+	all := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	for span, ok := all.Statement(); ok; span, ok = all.Statement() {
+		s := all.Over(span)
+		if first, t := s.Code(), s.Code(); s.Is(first, "prepare") && t.IsName() && strings.HasPrefix(s.Name(t), name) &&
+			(len(name) == sqltext.MaxNameLength || s.Name(t) == name) {
 			found = text[span.Start:span.End]
 		}
 	}
@@ -23,9 +25,9 @@ var relativeTime = regexp.MustCompile(`(?i)^[\s"{(\[,\d:.-]*(now|today|tomorrow|
 
 // ReadsClockWhenParsed tells whether text has a constant such as 'today', which stands for the time of its Parse.
 func ReadsClockWhenParsed(text []byte, lexing Lexing) bool {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	for t := s.code(); t.kind != tokenEnd; t = s.code() {
-		if t.kind == tokenString && s.mayMeanNow(t) && relativeTime.MatchString(s.value(t)) {
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
+		if t.Kind == sqltext.String && s.MayMeanNow(t) && relativeTime.MatchString(s.Value(t)) {
 			return true
 		}
 	}
@@ -37,9 +39,9 @@ func MayNameObject(text []byte, lexing Lexing) bool {
 	if bytes.IndexByte(text, '\'') < 0 && !mayQuoteWithDollars(text) {
 		return false
 	}
-	s := scanner{text: text, dialect: lexing.dialect()}
-	for t := s.code(); t.kind != tokenEnd; t = s.code() {
-		if t.kind == tokenString {
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
+		if t.Kind == sqltext.String {
 			return true
 		}
 	}
@@ -58,11 +60,11 @@ func mayQuoteWithDollars(text []byte) bool {
 
 // Qualifiers returns the names that come ahead of a dot in text. Constants and comments have none.
 func Qualifiers(text []byte, lexing Lexing) map[string]bool {
-	s, names := scanner{text: text, dialect: lexing.dialect()}, map[string]bool{}
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if s.is(t, ".") && previous.isName() {
-			names[s.name(previous)] = true
+	s, names := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}, map[string]bool{}
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
+		if s.Is(t, ".") && previous.IsName() {
+			names[s.Name(previous)] = true
 		}
 	}
 	return names
@@ -71,9 +73,9 @@ func Qualifiers(text []byte, lexing Lexing) map[string]bool {
 // MayHaveTimes tells whether text has a constant that could be read as a date, a time or an interval.
 // Without one, it means the same in every time zone and style.
 func MayHaveTimes(text []byte, lexing Lexing) bool {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	for t := s.code(); t.kind != tokenEnd; t = s.code() {
-		if t.kind == tokenString && (bytes.ContainsAny(s.bytes(t), "0123456789") || s.mayMeanNow(t)) {
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
+		if t.Kind == sqltext.String && (bytes.ContainsAny(s.Bytes(t), "0123456789") || s.MayMeanNow(t)) {
 			return true
 		}
 	}
@@ -83,17 +85,17 @@ func MayHaveTimes(text []byte, lexing Lexing) bool {
 // PreparedBody returns a PREPARE command with blanks in place of all before the statement that it prepares,
 // so that an error has the same position in both. It returns nil if the text is no such command.
 func PreparedBody(text []byte, lexing Lexing) []byte {
-	s := scanner{text: text, dialect: lexing.dialect()}
-	t := s.code()
-	for s.is(t, ";") {
-		t = s.code()
+	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
+	t := s.Code()
+	for s.Is(t, ";") {
+		t = s.Code()
 	}
-	if !s.is(t, "prepare") {
+	if !s.Is(t, "prepare") {
 		return nil
 	}
-	for t.kind != tokenEnd { // AS is reserved, so neither the name nor a type has it
-		if t = s.code(); s.is(t, "as") {
-			return append(bytes.Repeat([]byte{' '}, s.characters(text[:t.end])), text[t.end:]...)
+	for t.Kind != sqltext.End { // AS is reserved, so neither the name nor a type has it
+		if t = s.Code(); s.Is(t, "as") {
+			return append(bytes.Repeat([]byte{' '}, characters(s.Dialect, text[:t.End])), text[t.End:]...)
 		}
 	}
 	return nil

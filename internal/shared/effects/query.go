@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -167,7 +169,7 @@ func isCommandID(name string) bool { return name == "cmin" || name == "cmax" }
 // field follows the rule that x.f can mean f(x). Unless x is in parentheses or
 // is a function in FROM or a parameter, it is a row, which most functions cannot take.
 func (w *walker) field(name string, ofRow bool) {
-	if name == "" || strings.Contains(name, hole) {
+	if name == "" || strings.Contains(name, sqltext.Hole) {
 		return
 	}
 	for _, f := range w.find(name).functions {

@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // current_query() gives the text of the message that the backend is running, and audit triggers store that.
@@ -46,13 +48,13 @@ func (st *Statement) isFollowed() bool {
 
 // keepWhole takes the statements of a text. If that may not be cut, and would have to be, they become
 // one, as in the body of a DO. With transaction control it is Unparsed, and so commits by itself.
-func (a *analysis) keepWhole(statements []Statement, s scanner, reads *[]int) []Statement {
+func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[]int) []Statement {
 	if len(statements) < 2 || !GoesWhole(statements) || !slices.ContainsFunc(statements, func(st Statement) bool { return st.isFollowed() }) {
 		return statements
 	}
 	w := walker{analysis: a, top: &Statement{}}
-	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		w.src = newSource(s.over(span), a.catalog, reads)
+	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
+		w.src = newSource(s.Over(span), a.catalog, reads)
 		w.within(0, func(inner *walker) { inner.run(w.src) })
 	}
 	whole := w.finish()

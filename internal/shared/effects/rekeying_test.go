@@ -1,6 +1,10 @@
 package effects
 
-import "testing"
+import (
+	"testing"
+
+	"holdfast/internal/shared/sqltext"
+)
 
 func TestWhichTriggersMayAssignTheKey(t *testing.T) {
 	for body, want := range map[string]bool{
@@ -25,7 +29,7 @@ func TestWhichTriggersMayAssignTheKey(t *testing.T) {
 		`if new.id = old.id then null; end if`:         false,
 		`insert into log values (new.id)`:              false,
 	} {
-		if got := assignsField(scanner{text: []byte("begin " + body + "; return new; end")}, "id"); got != want {
+		if got := assignsField(sqltext.Scanner{Text: []byte("begin " + body + "; return new; end")}, "id"); got != want {
 			t.Errorf("%s: got %t", body, got)
 		}
 	}

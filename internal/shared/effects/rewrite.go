@@ -6,13 +6,15 @@ import (
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // Rewritten is a text in which views and calls have been replaced by their stand-ins.
 type Rewritten struct {
 	Text []byte
 
-	original scanner
+	original sqltext.Scanner
 	patches  []patch
 }
 
@@ -27,16 +29,16 @@ type patch struct {
 // shadowed views are replaced only where their schema is given.
 // It leaves alone expressions that are stored, as by DDL, and returns nil if there is nothing to replace.
 func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint32, shadowed ...string) *Rewritten {
-	all := scanner{text: text, dialect: lexing.dialect()}
+	all := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
 	r := rewriter{pid: strconv.Itoa(int(pid)), shadowed: shadowed}
 	copied := 0
 	for _, st := range stmts {
-		span, ok := all.statement()
+		span, ok := all.Statement()
 		if !ok || st.Flags&Unparsed != 0 {
 			break
 		}
-		s := all.over(span)
-		if r.needs, r.sequences = st.Needs&met, st.Flags&ReadsSequence != 0 && !st.Overloads && s.storesNothing(); r.needs&Subscribes != 0 {
+		s := all.Over(span)
+		if r.needs, r.sequences = st.Needs&met, st.Flags&ReadsSequence != 0 && !st.Overloads && storesNothing(&s); r.needs&Subscribes != 0 {
 			copied = r.subscription(s, copied)
 		} else if r.needs != 0 || r.sequences {
 			copied = r.rewrite(s, copied, 0)
@@ -45,7 +47,7 @@ func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint3
 	if r.patches == nil {
 		return nil
 	}
-	out := &Rewritten{original: all, patches: append(r.patches, patch{copied: Span{copied, len(text)}})}
+	out := &Rewritten{original: all, patches: append(r.patches, patch{copied: Span{Start: copied, End: len(text)}})}
 	for _, p := range out.patches {
 		out.Text = append(append(out.Text, text[p.copied.Start:p.copied.End]...), p.added...)
 	}
@@ -55,11 +57,11 @@ func Rewrite(text []byte, lexing Lexing, stmts []Statement, met Needs, pid uint3
 // PositionBefore turns the position of an error in Text into its position in the original, which must
 // not have changed. Both count characters from 1.
 func (r *Rewritten) PositionBefore(position int) int {
-	d, text := r.original.dialect, r.original.text
+	d, text := r.original.Dialect, r.original.Text
 	for i, p := range r.patches {
-		length := d.characters(text[p.copied.Start:p.copied.End])
+		length := characters(d, text[p.copied.Start:p.copied.End])
 		if position <= length+len(p.added) || i == len(r.patches)-1 {
-			return d.characters(text[:p.copied.Start]) + min(position, length+1)
+			return characters(d, text[:p.copied.Start]) + min(position, length+1)
 		}
 		position -= length + len(p.added)
 	}
@@ -67,30 +69,30 @@ func (r *Rewritten) PositionBefore(position int) int {
 }
 
 // characters counts them exactly in UTF-8 and in the single- and double-byte encodings.
-func (d dialect) characters(text []byte) int {
-	if d.charset == charsetUTF8 {
+func characters(d sqltext.Dialect, text []byte) int {
+	if d.Charset == sqltext.UTF8 {
 		return utf8.RuneCount(text)
 	}
 	n := 0
-	for i := 0; i < len(text); i += d.width(text[i]) {
+	for i := 0; i < len(text); i += d.Width(text[i]) {
 		n++
 	}
 	return n
 }
 
 // storesNothing tells whether the statement that is about to be scanned runs all its expressions.
-func (s *scanner) storesNothing() bool {
+func storesNothing(s *sqltext.Scanner) bool {
 	ahead := *s
-	t := ahead.code()
-	if s.is(t, "create") {
-		return ahead.fillsTable()
+	t := ahead.Code()
+	if s.Is(t, "create") {
+		return fillsTable(&ahead)
 	}
-	if !s.is(t, "select", "insert", "update", "delete", "merge", "with", "values", "(",
+	if !s.Is(t, "select", "insert", "update", "delete", "merge", "with", "values", "(",
 		"call", "execute", "prepare", "declare", "copy", "explain") {
 		return false
 	}
-	for previous := t; t.kind != tokenEnd; previous, t = t, ahead.code() {
-		if s.is(previous, "create") && s.is(t, "materialized") { // within EXPLAIN
+	for previous := t; t.Kind != sqltext.End; previous, t = t, ahead.Code() {
+		if s.Is(previous, "create") && s.Is(t, "materialized") { // within EXPLAIN
 			return false
 		}
 	}
@@ -98,18 +100,18 @@ func (s *scanner) storesNothing() bool {
 }
 
 // fillsTable tells whether what follows a CREATE is that of CREATE TABLE AS.
-func (s *scanner) fillsTable() bool {
-	t := s.code()
-	for s.is(t, "global", "local", "temp", "temporary", "unlogged") {
-		t = s.code()
+func fillsTable(s *sqltext.Scanner) bool {
+	t := s.Code()
+	for s.Is(t, "global", "local", "temp", "temporary", "unlogged") {
+		t = s.Code()
 	}
-	for depth, table := 0, s.is(t, "table"); table && t.kind != tokenEnd; t = s.code() {
+	for depth, table := 0, s.Is(t, "table"); table && t.Kind != sqltext.End; t = s.Code() {
 		switch {
-		case s.is(t, "("):
+		case s.Is(t, "("):
 			depth++
-		case s.is(t, ")"):
+		case s.Is(t, ")"):
 			depth--
-		case depth == 0 && s.is(t, "as"):
+		case depth == 0 && s.Is(t, "as"):
 			return true
 		}
 	}
@@ -129,13 +131,13 @@ type rewriter struct {
 const maxStandInDepth = 4
 
 // rewrite patches what s is about to scan. The text is in the patches up to copied, as it is up to the result afterwards.
-func (r *rewriter) rewrite(s scanner, copied, depth int) int {
+func (r *rewriter) rewrite(s sqltext.Scanner, copied, depth int) int {
 	from := fromClauses{in: []bool{false}}
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if t.isName() && !s.is(previous, ".") {
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
+		if t.IsName() && !s.Is(previous, ".") {
 			if end := r.replace(s, previous, t, copied, from.wantsRelation, depth); end > 0 {
-				copied, s.pos, from.wantsRelation = end, end, false
+				copied, s.Pos, from.wantsRelation = end, end, false
 				continue
 			}
 		}
@@ -145,28 +147,28 @@ func (r *rewriter) rewrite(s scanner, copied, depth int) int {
 }
 
 // replace patches the view or call that starts with t, the token just scanned, and returns where it ends, or 0.
-func (r *rewriter) replace(s scanner, previous, t token, copied int, wantsRelation bool, depth int) int {
-	before, last := Span{copied, t.start}, t
-	if ahead := s; s.name(t) == "pg_catalog" && ahead.is(ahead.code(), ".") {
-		last = ahead.code()
+func (r *rewriter) replace(s sqltext.Scanner, previous, t sqltext.Token, copied int, wantsRelation bool, depth int) int {
+	before, last := Span{Start: copied, End: t.Start}, t
+	if ahead := s; s.Name(t) == "pg_catalog" && ahead.Is(ahead.Code(), ".") {
+		last = ahead.Code()
 		s = ahead
 	}
-	if !last.isName() {
+	if !last.IsName() {
 		return 0
 	}
-	name, next := s.name(last), s.code()
-	if view := standInViews[name]; view.needs&r.needs != 0 && !s.is(next, "(") && (last != t || !slices.Contains(r.shadowed, name)) {
+	name, next := s.Name(last), s.Code()
+	if view := standInViews[name]; view.needs&r.needs != 0 && !s.Is(next, "(") && (last != t || !slices.Contains(r.shadowed, name)) {
 		return r.replaceView(&s, before, previous, last, next, wantsRelation)
 	}
 	call, has := standInCalls[name]
-	r.unfit = slices.DeleteFunc(r.unfit, func(in Span) bool { return t.start < in.Start || t.start >= in.End })
-	if !has || !s.is(next, "(") || call.needs&r.needs == 0 && (call.needs != 0 || !r.sequences) || depth+len(r.unfit) >= maxStandInDepth ||
-		s.is(previous, "into", "as", "with", "recursive", "copy", "prepare", "execute", "call") {
+	r.unfit = slices.DeleteFunc(r.unfit, func(in Span) bool { return t.Start < in.Start || t.Start >= in.End })
+	if !has || !s.Is(next, "(") || call.needs&r.needs == 0 && (call.needs != 0 || !r.sequences) || depth+len(r.unfit) >= maxStandInDepth ||
+		s.Is(previous, "into", "as", "with", "recursive", "copy", "prepare", "execute", "call") {
 		return 0
 	}
-	first, more, count, end := s.arguments(next)
+	first, more, count, end := argumentSpans(&s, next)
 	if end == 0 || !call.takes(count) {
-		r.unfit = append(r.unfit, Span{next.end, cmp.Or(end, len(s.text))})
+		r.unfit = append(r.unfit, Span{Start: next.End, End: cmp.Or(end, len(s.Text))})
 		return 0
 	}
 	r.patches = append(r.patches, patch{before, " "})
@@ -177,13 +179,13 @@ func (r *rewriter) replace(s scanner, previous, t token, copied int, wantsRelati
 		case "$pid":
 			r.patches[len(r.patches)-1].added += r.pid
 		case "$alias":
-			r.patches[len(r.patches)-1].added += s.aliasFor(name, previous)
+			r.patches[len(r.patches)-1].added += aliasFor(&s, name, previous)
 		case "$name":
-			r.patches = append(r.patches, patch{copied: Span{t.start, last.end}})
+			r.patches = append(r.patches, patch{copied: Span{Start: t.Start, End: last.End}})
 		case "$first":
-			r.copyArguments(s.over(first), depth)
+			r.copyArguments(s.Over(first), depth)
 		case "$more":
-			r.copyArguments(s.over(more), depth)
+			r.copyArguments(s.Over(more), depth)
 		}
 	}
 	r.patches[len(r.patches)-1].added += call.sql[done:]
@@ -192,33 +194,33 @@ func (r *rewriter) replace(s scanner, previous, t token, copied int, wantsRelati
 
 var placeholder = regexp.MustCompile(`\$[a-z]+`)
 
-func (r *rewriter) copyArguments(s scanner, depth int) {
-	copied := r.rewrite(s, s.pos, depth+1)
-	r.patches = append(r.patches, patch{copied: Span{copied, len(s.text)}})
+func (r *rewriter) copyArguments(s sqltext.Scanner, depth int) {
+	copied := r.rewrite(s, s.Pos, depth+1)
+	r.patches = append(r.patches, patch{copied: Span{Start: copied, End: len(s.Text)}})
 }
 
 // replaceView is replace for a view's name, which next follows.
-func (r *rewriter) replaceView(s *scanner, before Span, previous, name, next token, wantsRelation bool) int {
-	view := s.name(name)
+func (r *rewriter) replaceView(s *sqltext.Scanner, before Span, previous, name, next sqltext.Token, wantsRelation bool) int {
+	view := s.Name(name)
 	subquery := " (" + standInViews[view].sql + ") "
 	switch {
-	case s.is(next, ".") && before.End < name.start: // a column's name, with a schema that the subquery is not in
+	case s.Is(next, ".") && before.End < name.Start: // a column's name, with a schema that the subquery is not in
 		r.patches = append(r.patches, patch{before, view})
-		return name.end
-	case s.is(next, "."):
+		return name.End
+	case s.Is(next, "."):
 		return 0
-	case s.is(previous, "table"):
-		before.End, subquery = previous.start, " select * from"+subquery
+	case s.Is(previous, "table"):
+		before.End, subquery = previous.Start, " select * from"+subquery
 	case !wantsRelation:
 		return 0
-	case s.is(previous, "only"):
-		before.End = previous.start
+	case s.Is(previous, "only"):
+		before.End = previous.Start
 	}
-	if aliased := next.kind == tokenQuoted || next.kind == tokenWord && !followsRelation[s.name(next)]; !aliased {
+	if aliased := next.Kind == sqltext.Quoted || next.Kind == sqltext.Word && !followsRelation[s.Name(next)]; !aliased {
 		subquery += view + " "
 	}
 	r.patches = append(r.patches, patch{before, subquery})
-	return name.end
+	return name.End
 }
 
 const endsFrom = `where group having window order limit offset fetch for union intersect except returning`
@@ -234,45 +236,45 @@ type fromClauses struct {
 	wantsRelation bool
 }
 
-func (f *fromClauses) follow(s *scanner, previous, t token) {
+func (f *fromClauses) follow(s *sqltext.Scanner, previous, t sqltext.Token) {
 	in, wanted := &f.in[len(f.in)-1], f.wantsRelation
 	switch f.wantsRelation = false; {
-	case s.is(t, "(", "["):
-		f.wantsRelation = wanted && !s.is(previous, "using")
+	case s.Is(t, "(", "["):
+		f.wantsRelation = wanted && !s.Is(previous, "using")
 		f.in = append(f.in, f.wantsRelation)
-	case s.is(t, ")", "]"):
+	case s.Is(t, ")", "]"):
 		f.in = f.in[:max(1, len(f.in)-1)]
-	case s.is(t, ","):
+	case s.Is(t, ","):
 		f.wantsRelation = *in
-	case t.kind != tokenWord || s.is(previous, ".", "as"):
-	case s.is(t, "from", "join", "using") && !s.is(previous, "distinct"):
+	case t.Kind != sqltext.Word || s.Is(previous, ".", "as"):
+	case s.Is(t, "from", "join", "using") && !s.Is(previous, "distinct"):
 		*in, f.wantsRelation = true, true
-	case s.is(t, "only"):
+	case s.Is(t, "only"):
 		f.wantsRelation = wanted
-	case leavesFrom[s.name(t)]:
+	case leavesFrom[s.Name(t)]:
 		*in = false
 	}
 }
 
-// arguments reads up to the parenthesis that closes open, the token just scanned, and returns where that ends, or 0.
-func (s *scanner) arguments(open token) (first, more Span, count, end int) {
-	first, last := Span{open.end, open.end}, open
+// argumentSpans reads up to the parenthesis that closes open, the token just scanned, and returns where that ends, or 0.
+func argumentSpans(s *sqltext.Scanner, open sqltext.Token) (first, more Span, count, end int) {
+	first, last := Span{Start: open.End, End: open.End}, open
 	for depth := 1; ; {
-		t := s.code()
+		t := s.Code()
 		switch {
-		case t.kind == tokenEnd:
+		case t.Kind == sqltext.End:
 			return first, more, 0, 0
-		case s.is(t, "(", "["):
+		case s.Is(t, "(", "["):
 			depth++
-		case s.is(t, ")", "]"):
+		case s.Is(t, ")", "]"):
 			if depth--; depth == 0 {
-				return first, Span{first.End, last.end}, count, t.end
+				return first, Span{Start: first.End, End: last.End}, count, t.End
 			}
-		case depth == 1 && s.is(t, ","):
+		case depth == 1 && s.Is(t, ","):
 			count++
 		}
 		if last, count = t, max(count, 1); count == 1 {
-			first.End = t.end
+			first.End = t.End
 		}
 	}
 }

@@ -1,15 +1,19 @@
 package effects
 
-import "bytes"
+import (
+	"bytes"
+
+	"holdfast/internal/shared/sqltext"
+)
 
 // plainSavepoint reads a lone savepoint command without the parser, or returns nil. Frameworks number
 // their savepoints, so each is a new text. The name must have a digit, which no keyword has.
-func plainSavepoint(s scanner) []Statement {
-	t := s.code()
+func plainSavepoint(s sqltext.Scanner) []Statement {
+	t := s.Code()
 	take := func(words ...string) bool {
-		found := s.is(t, words...)
+		found := s.Is(t, words...)
 		if found {
-			t = s.code()
+			t = s.Code()
 		}
 		return found
 	}
@@ -24,14 +28,14 @@ func plainSavepoint(s scanner) []Statement {
 	if !take("savepoint") && kind == Savepoint {
 		return nil
 	}
-	name, written := t, s.bytes(t)
-	if name.kind != tokenWord && (name.kind != tokenQuoted || written[0] != '"') ||
-		!bytes.ContainsAny(written, "0123456789") || len(written) > maxNameLength || !IsASCII(string(written)) {
+	name, written := t, s.Bytes(t)
+	if name.Kind != sqltext.Word && (name.Kind != sqltext.Quoted || written[0] != '"') ||
+		!bytes.ContainsAny(written, "0123456789") || len(written) > sqltext.MaxNameLength || !IsASCII(string(written)) {
 		return nil
 	}
-	t = s.code()
-	if take(";"); t.kind != tokenEnd {
+	t = s.Code()
+	if take(";"); t.Kind != sqltext.End {
 		return nil
 	}
-	return []Statement{{Kind: kind, Name: s.name(name), Flags: NeedsBlock}}
+	return []Statement{{Kind: kind, Name: s.Name(name), Flags: NeedsBlock}}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 func TestSavepointsAreReadAsTheParserReadsThem(t *testing.T) {
@@ -14,7 +16,7 @@ func TestSavepointsAreReadAsTheParserReadsThem(t *testing.T) {
 		for range 5 {
 			text, n = text+words[n%len(words)]+" ", n/len(words)
 		}
-		s := scanner{text: []byte(text)}
+		s := sqltext.Scanner{Text: []byte(text)}
 		if plain := plainSavepoint(s); plain != nil {
 			read++
 			if got, want := fmt.Sprintf("%+v", plain), fmt.Sprintf("%+v", newAnalysis(emptyCatalog()).statements(s, nil)); got != want {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -62,16 +64,16 @@ func FuzzScannerAgainstParser(f *testing.F) {
 		if err != nil {
 			return
 		}
-		spans := Split([]byte(text), Lexing{}, nil)
+		spans := sqltext.Split([]byte(text), Lexing{}, nil)
 		if len(spans) != len(tree.Stmts) {
 			t.Fatalf("%d spans for %d statements", len(spans), len(tree.Stmts))
 		}
-		s := scanner{text: []byte(text)}
+		s := sqltext.Scanner{Text: []byte(text)}
 		for i, stmt := range tree.Stmts {
 			if start := int(stmt.StmtLocation); spans[i].Start < start || stmt.StmtLen > 0 && spans[i].End > start+int(stmt.StmtLen) {
 				t.Fatalf("statement %d is at %v, and the parser has it at %d+%d", i, spans[i], start, stmt.StmtLen)
 			}
-			if src := newSource(s.over(spans[i]), &catalog{}, nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
+			if src := newSource(s.Over(spans[i]), &catalog{}, nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
 				t.Fatalf("canonical form %q does not parse", src.canonical)
 			}
 		}
@@ -79,8 +81,8 @@ func FuzzScannerAgainstParser(f *testing.F) {
 	})
 }
 
-func checkStrings(t *testing.T, s scanner) {
-	scanned, err := pg.Scan(string(s.text))
+func checkStrings(t *testing.T, s sqltext.Scanner) {
+	scanned, err := pg.Scan(string(s.Text))
 	must(t, err)
 	var want, got []int
 	for _, token := range scanned.Tokens {
@@ -91,17 +93,17 @@ func checkStrings(t *testing.T, s scanner) {
 			want = append(want, int(token.Start))
 		}
 	}
-	for token := s.next(); token.kind != tokenEnd; token = s.next() {
-		if token.kind != tokenString {
+	for token := s.Next(); token.Kind != sqltext.End; token = s.Next() {
+		if token.Kind != sqltext.String {
 			continue
 		}
-		if s.text[token.start]|0x20 == 'n' {
-			token.start++ // the parser makes a type name of the prefix
+		if s.Text[token.Start]|0x20 == 'n' {
+			token.Start++ // the parser makes a type name of the prefix
 		}
-		got = append(got, token.start)
-		parsed := parseOne("select " + string(s.bytes(token))).GetSelectStmt().GetTargetList()
-		if value := s.value(token); !strings.Contains(value, hole) && value != parsed[0].GetResTarget().Val.GetAConst().GetSval().GetSval() {
-			t.Fatalf("%s was read as %q", s.bytes(token), value)
+		got = append(got, token.Start)
+		parsed := parseOne("select " + string(s.Bytes(token))).GetSelectStmt().GetTargetList()
+		if value := s.Value(token); !strings.Contains(value, sqltext.Hole) && value != parsed[0].GetResTarget().Val.GetAConst().GetSval().GetSval() {
+			t.Fatalf("%s was read as %q", s.Bytes(token), value)
 		}
 	}
 	if !slices.Equal(got, want) {
@@ -122,7 +124,7 @@ func FuzzAnalyze(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text, constant string, choice uint8) {
 		lexing := Lexing{BackslashEscapes: choice&1 != 0, Encoding: []string{"UTF8", "LATIN1", "SJIS", "GBK"}[choice>>1%4]}
 		Rewrite([]byte(text), lexing, []Statement{{Flags: ReadsSequence, Needs: ^Needs(0)}}, ^Needs(0), 1)
-		checkKey(t, scanner{text: []byte(text), dialect: lexing.dialect()})
+		checkKey(t, sqltext.Scanner{Text: []byte(text), Dialect: lexing.Dialect()})
 		a.Analyze([]byte(text), lexing)
 		if places := simpleString.FindAllStringIndex(text, -1); len(places) > 0 {
 			place := places[int(choice>>3)%len(places)]
@@ -135,27 +137,27 @@ func FuzzAnalyze(f *testing.F) {
 		if fresh := Uncached(a, text, lexing); !reflect.DeepEqual(cached, fresh) {
 			t.Fatalf("%q\ncached: %+v\n fresh: %+v", text, cached, fresh)
 		}
-		if spans := Split([]byte(text), lexing, nil); len(spans) != len(cached) && cached[0].Flags&Unparsed == 0 {
+		if spans := sqltext.Split([]byte(text), lexing, nil); len(spans) != len(cached) && cached[0].Flags&Unparsed == 0 {
 			t.Fatalf("%d spans for %d statements", len(spans), len(cached))
 		}
 	})
 }
 
 // checkKey compares a key, which skips most tokens, with one made from all of them.
-func checkKey(t *testing.T, s scanner) {
+func checkKey(t *testing.T, s sqltext.Scanner) {
 	got, ok := appendKey(nil, new(s))
 	want, copied := []byte{got[0]}, 0
-	token := s.next()
-	for ; token.kind != tokenEnd && token.kind != tokenBad; token = s.next() {
-		mark := map[tokenKind]string{tokenComment: " ", tokenNumber: "\x00n", tokenBits: "\x00b", tokenString: "\x00s"}[token.kind]
-		if token.kind == tokenString && s.mayMeanNow(token) {
+	token := s.Next()
+	for ; token.Kind != sqltext.End && token.Kind != sqltext.Bad; token = s.Next() {
+		mark := map[sqltext.Kind]string{sqltext.Comment: " ", sqltext.Number: "\x00n", sqltext.Bits: "\x00b", sqltext.String: "\x00s"}[token.Kind]
+		if token.Kind == sqltext.String && s.MayMeanNow(token) {
 			mark = "\x00t"
 		}
 		if mark != "" {
-			want, copied = append(append(want, s.text[copied:token.start]...), mark...), token.end
+			want, copied = append(append(want, s.Text[copied:token.Start]...), mark...), token.End
 		}
 	}
-	if want = append(want, s.text[copied:]...); ok != (token.kind == tokenEnd) || ok && string(got) != string(want) {
-		t.Fatalf("%q has the key %q (%t), want %q", s.text, got, ok, want)
+	if want = append(want, s.Text[copied:]...); ok != (token.Kind == sqltext.End) || ok && string(got) != string(want) {
+		t.Fatalf("%q has the key %q (%t), want %q", s.Text, got, ok, want)
 	}
 }

@@ -3,6 +3,8 @@ package effects
 import (
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -32,12 +34,12 @@ func setOf(words string) map[string]bool {
 
 // settingName returns a setting's name as Setting gives it, if it is known.
 func (w *walker) settingName(written string) (string, bool) {
-	name := string(w.src.appendLower(nil, []byte(written)))
+	name := string(w.src.AppendLower(nil, []byte(written)))
 	if current, ok := formerNames[name]; ok {
 		return current, true
 	}
 	// A name is kept in the database's encoding, which the client may not share.
-	return name, !strings.Contains(name, hole) && (IsASCII(name) || w.comparable() || w.top != nil && w.src.verbatim)
+	return name, !strings.Contains(name, sqltext.Hole) && (IsASCII(name) || w.comparable() || w.top != nil && w.src.Verbatim)
 }
 
 // get notes that the statement reads a setting.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -89,21 +91,21 @@ func (c *catalog) noteCrowding(q *Query) {
 }
 
 // narrow returns what a text does along the analyzer's words, or nil if it is hurried and that takes time.
-func (a *Analyzer) narrow(broad *Query, text []byte, d dialect, hurried bool) *Query {
+func (a *Analyzer) narrow(broad *Query, text []byte, d sqltext.Dialect, hurried bool) *Query {
 	if a.along == "" || broad == nil || !broad.Crowded {
 		return broad
 	}
 	key, cacheable := []byte(nil), len(text) <= maxLookupText
 	var q *Query
 	if cacheable {
-		key, cacheable = appendKey(append(binary.AppendUvarint([]byte{markAlong}, uint64(len(a.along))), a.along...), &scanner{text: text, dialect: d})
+		key, cacheable = appendKey(append(binary.AppendUvarint([]byte{markAlong}, uint64(len(a.along))), a.along...), &sqltext.Scanner{Text: text, Dialect: d})
 	}
 	if cacheable {
 		q = a.cache.find(key, text, d)
 	}
 	if q == nil || !a.catalog.knows(q) {
 		var ordinals []int
-		if q, ordinals = a.inSight(broad, scanner{text: text, dialect: d}, hurried); q == nil {
+		if q, ordinals = a.inSight(broad, sqltext.Scanner{Text: text, Dialect: d}, hurried); q == nil {
 			return nil
 		}
 		if cacheable {
@@ -118,9 +120,9 @@ func (a *Analyzer) narrow(broad *Query, text []byte, d dialect, hurried bool) *Q
 }
 
 // inSight makes passes until one has left out nothing that it came to see. The Query has no statements if nothing can be left out.
-func (a *Analyzer) inSight(broad *Query, s scanner, hurried bool) (_ *Query, ordinals []int) {
+func (a *Analyzer) inSight(broad *Query, s sqltext.Scanner, hurried bool) (_ *Query, ordinals []int) {
 	const mostPasses = 8
-	if hurried && len(s.text) > maxQuickParse {
+	if hurried && len(s.Text) > maxQuickParse {
 		return nil, nil
 	}
 	c, v := *a.catalog, &sight{words: map[string]bool{}, qualifiers: map[string]bool{}, met: map[nodeID]bool{}, roles: map[uint32]bool{}}
@@ -176,7 +178,7 @@ func isWordless(r rune) bool {
 }
 
 func (v *sight) spell(text string) {
-	v.blind = v.blind || strings.Contains(text, hole) || v.otherRole && HasUser(text)
+	v.blind = v.blind || strings.Contains(text, sqltext.Hole) || v.otherRole && HasUser(text)
 	for word := range strings.FieldsFuncSeq(text, isWordless) {
 		v.words[LowerASCII(word)] = true
 	}
@@ -184,16 +186,16 @@ func (v *sight) spell(text string) {
 
 // Spelling returns the names and constants of a text as words for Along.
 func Spelling(text []byte, lexing Lexing) string {
-	return spelling(scanner{text: text, dialect: lexing.dialect()}, new([]int))
+	return spelling(sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}, new([]int))
 }
 
-func spelling(s scanner, reads *[]int) string {
+func spelling(s sqltext.Scanner, reads *[]int) string {
 	var words []string
-	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad; t = s.code() {
-		if t.isName() {
-			words = append(words, s.name(t))
-		} else if t.kind == tokenString {
-			words, *reads = append(words, s.value(t)), append(*reads, t.start)
+	for t := s.Code(); t.Kind != sqltext.End && t.Kind != sqltext.Bad; t = s.Code() {
+		if t.IsName() {
+			words = append(words, s.Name(t))
+		} else if t.Kind == sqltext.String {
+			words, *reads = append(words, s.Value(t)), append(*reads, t.Start)
 		}
 	}
 	return strings.Join(words, " ")
@@ -204,14 +206,14 @@ func (v *sight) spells(schema string) bool {
 	if strings.HasPrefix(schema, OwnTemporary) {
 		return v.words[OwnTemporary]
 	}
-	return v.blind || schema == "pg_catalog" || !IsASCII(schema) || len(schema) >= maxNameLength || !slices.ContainsFunc(strings.FieldsFunc(schema, isWordless), func(word string) bool {
+	return v.blind || schema == "pg_catalog" || !IsASCII(schema) || len(schema) >= sqltext.MaxNameLength || !slices.ContainsFunc(strings.FieldsFunc(schema, isWordless), func(word string) bool {
 		return !v.words[LowerASCII(word)] && strings.Trim(word, "0123456789") != "" // the cache keeps no number
 	})
 }
 
 func (c *catalog) mayName(schema string) bool {
 	v := c.sight
-	return v.qualifiers[schema] || (v.qualifiers[hole] || v.spells(schema)) && c.mayUse(schema)
+	return v.qualifiers[schema] || (v.qualifiers[sqltext.Hole] || v.spells(schema)) && c.mayUse(schema)
 }
 
 func (c *catalog) mayRun(p part) bool {
@@ -222,25 +224,25 @@ func (c *catalog) mayRun(p part) bool {
 
 // qualify notes a name that stands ahead of another.
 func (v *sight) qualify(schema string) {
-	if v != nil && strings.Contains(schema, hole) {
-		v.qualifiers[hole] = true
+	if v != nil && strings.Contains(schema, sqltext.Hole) {
+		v.qualifiers[sqltext.Hole] = true
 	} else if v != nil {
 		v.qualifiers[schema] = true
 	}
 }
 
 // read takes a text that is about to be analysed.
-func (v *sight) read(s scanner) {
+func (v *sight) read(s sqltext.Scanner) {
 	if v == nil {
 		return
 	}
-	var before, dot token
-	for t := s.code(); t.kind != tokenEnd && t.kind != tokenBad; before, dot, t = dot, t, s.code() {
-		if !before.isName() || !s.is(dot, ".") {
+	var before, dot sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End && t.Kind != sqltext.Bad; before, dot, t = dot, t, s.Code() {
+		if !before.IsName() || !s.Is(dot, ".") {
 			continue
 		}
-		if v.qualify(s.name(before)); t.kind == tokenOperator {
-			v.spell(s.name(before))
+		if v.qualify(s.Name(before)); t.Kind == sqltext.Operator {
+			v.spell(s.Name(before))
 		}
 	}
 }
@@ -270,7 +272,7 @@ func (st *Statement) Steering() (steers, spelt bool) {
 }
 
 // follow takes in where the statements of a text may steer their own code, or each other.
-func (v *sight) follow(statements []Statement, s scanner, reads *[]int) {
+func (v *sight) follow(statements []Statement, s sqltext.Scanner, reads *[]int) {
 	spelt := false
 	for i := range statements {
 		st, last := &statements[i], i == len(statements)-1

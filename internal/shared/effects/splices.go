@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -181,7 +183,7 @@ func (t taming) tameCall(call *pg.FuncCall) bool {
 				return false
 			}
 		}
-		return !strings.Contains(format, hole) && t.tame(call.Args[0])
+		return !strings.Contains(format, sqltext.Hole) && t.tame(call.Args[0])
 	case cutsArguments[name]:
 		t.handling = handling{true, true}
 		return t.all(call.Args...)

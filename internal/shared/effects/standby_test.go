@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	. "holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -177,7 +178,7 @@ func TestSplitAgreesWithTheServer(t *testing.T) {
 		a := SmallAnalyzer(t)
 		for _, c := range AwkwardTexts {
 			var got []string
-			for _, span := range Split([]byte(c.Text), c.Lexing, nil) {
+			for _, span := range sqltext.Split([]byte(c.Text), c.Lexing, nil) {
 				got = append(got, c.Text[span.Start:span.End])
 			}
 			if query := a.Analyze([]byte(c.Text), c.Lexing); !slices.Equal(got, c.Want) || len(query.Statements) != len(got) || Describe(query, nil) == "Unparsed" {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -38,7 +40,7 @@ func (w *walker) statement(tree *pg.Node) {
 	case *pg.Node_DoStmt:
 		w.procedure()
 		if w.code(w.options(n.DoStmt.Args), "plpgsql"); w.Flags&Unknown == Unknown {
-			w.Changes = append(w.Changes, hole) // this is how migrations run computed DDL
+			w.Changes = append(w.Changes, sqltext.Hole) // this is how migrations run computed DDL
 		}
 	case *pg.Node_TruncateStmt:
 		for _, r := range n.TruncateStmt.Relations {
@@ -233,7 +235,7 @@ func (w *walker) code(options map[string]*pg.Node, language string) {
 		body = list[0]
 	}
 	switch text := w.src.resolve(body.GetString_().GetSval()); {
-	case text == hole:
+	case text == sqltext.Hole:
 		w.Flags |= Unknown
 	case language == "plpgsql":
 		w.plpgsqlBody(text, nil)

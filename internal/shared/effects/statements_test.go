@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -30,7 +31,7 @@ func TestStatements(t *testing.T) {
 				if got := Describe(query, f.sequences); !sameWords(got, c.Want) {
 					t.Errorf("%s\n got: %s\nwant: %s", c.Text, got, c.Want)
 				}
-				if spans := Split([]byte(c.Text), Lexing{}, nil); c.Want != "Unparsed" && len(spans) != len(query.Statements) {
+				if spans := sqltext.Split([]byte(c.Text), Lexing{}, nil); c.Want != "Unparsed" && len(spans) != len(query.Statements) {
 					t.Errorf("%s: %d spans for %d statements", c.Text, len(spans), len(query.Statements))
 				}
 			}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"holdfast/internal/shared/sqltext"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -42,7 +44,7 @@ type storageHistory struct {
 }
 
 func (h *storageHistory) stamp(name string) *atomic.Uint32 {
-	if name == hole {
+	if name == sqltext.Hole {
 		return &h.latest
 	}
 	return &h.stamps[xxh3.HashString(name)%uint64(len(h.stamps))]
@@ -73,5 +75,5 @@ func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {
 
 // ComputesNames reports whether q may use objects beyond its Names.
 func (q *Query) ComputesNames() bool {
-	return q.UsesCatalog() && slices.Contains(q.basis.Load().names, hole)
+	return q.UsesCatalog() && slices.Contains(q.basis.Load().names, sqltext.Hole)
 }

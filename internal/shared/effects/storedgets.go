@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // settingRead matches current_setting of a constant name, with the NULLIF or COALESCE
@@ -23,7 +25,7 @@ func (c *code) storedReads(yield func(name string, lenient bool) bool) {
 			continue
 		}
 		args := constantArguments(call.Args)
-		if name := args.texts(0)[0]; (name == hole || strings.Contains(name, ".")) && !yield(LowerASCII(name), call.Lenient && args.isTrue(1)) {
+		if name := args.texts(0)[0]; (name == sqltext.Hole || strings.Contains(name, ".")) && !yield(LowerASCII(name), call.Lenient && args.isTrue(1)) {
 			return
 		}
 	}
@@ -100,7 +102,7 @@ func strictPrefixes(body string) (prefixes []string) {
 }
 
 // LowerASCII folds a setting's name as the server does.
-func LowerASCII(name string) string { return string(dialect{}.appendLower(nil, []byte(name))) }
+func LowerASCII(name string) string { return string(sqltext.Dialect{}.AppendLower(nil, []byte(name))) }
 
 // StoredGets lists, in order, the custom settings that the database's own objects read by a
 // constant name, unless they take one that was never made for an empty one. Do not change the list.
@@ -108,5 +110,5 @@ func (a *Analyzer) StoredGets() []string { return a.catalog.gets }
 
 // StoredReads is StoredGets with those too. all says that an expression of theirs computes a name.
 func (a *Analyzer) StoredReads() (names []string, all bool) {
-	return a.catalog.reads, a.catalog.readers[hole] > 0
+	return a.catalog.reads, a.catalog.readers[sqltext.Hole] > 0
 }

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -75,7 +77,7 @@ func SettingsChangedIn(text string) (names []string, computed bool) {
 func (n *node) storedSets() []string {
 	names, computed := SettingsChangedIn(n.SQL + n.PLpgSQL)
 	if computed || n.Flags&Opaque != 0 && n.ID.kind() == ofFunction || n.Traits&SetsUnnamed != 0 {
-		names = append(names, hole)
+		names = append(names, sqltext.Hole)
 	}
 	for _, call := range n.Calls {
 		if argumentsMatter[call.Name] == setsSetting {
@@ -103,9 +105,9 @@ func (a *Analyzer) UseOfTypes(oids []byte) (text []byte) {
 // StoredSets lists the settings that the database's own objects may change by a constant name. more says that they may change others too.
 func (a *Analyzer) StoredSets() (names []string, more bool) {
 	for name := range a.catalog.setters {
-		if name != hole {
+		if name != sqltext.Hole {
 			names = append(names, name)
 		}
 	}
-	return names, a.catalog.setters[hole] > 0
+	return names, a.catalog.setters[sqltext.Hole] > 0
 }

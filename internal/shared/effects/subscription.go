@@ -1,6 +1,10 @@
 package effects
 
-import "strings"
+import (
+	"strings"
+
+	"holdfast/internal/shared/sqltext"
+)
 
 // A subscription confirms rows to its publisher before the standbys have them, unless its own synchronous_commit
 // makes it wait. The agent raises that option soon after any change. With the statement rewritten, it is never low.
@@ -9,20 +13,20 @@ import "strings"
 var hastyCommits = setOf(`off false no 0 local remote_write`)
 
 // subscription is rewrite for CREATE and ALTER SUBSCRIPTION, in which the last parentheses hold the options.
-func (r *rewriter) subscription(s scanner, copied int) int {
+func (r *rewriter) subscription(s sqltext.Scanner, copied int) int {
 	const waits = "synchronous_commit = on"
-	last := s.code()
-	creates, options := s.is(last, "create"), 0
-	for t := s.code(); t.kind != tokenEnd; last, t = t, s.code() {
-		if s.is(t, "(") && (s.is(last, "with") || s.is(last, "set")) {
-			options = t.end
+	last := s.Code()
+	creates, options := s.Is(last, "create"), 0
+	for t := s.Code(); t.Kind != sqltext.End; last, t = t, s.Code() {
+		if s.Is(t, "(") && (s.Is(last, "with") || s.Is(last, "set")) {
+			options = t.End
 		}
-		if options == 0 || !s.is(last, "(", ",") || !t.isName() || s.name(t) != "synchronous_commit" {
+		if options == 0 || !s.Is(last, "(", ",") || !t.IsName() || s.Name(t) != "synchronous_commit" {
 			continue
 		}
-		if equals, value := s.code(), s.code(); s.is(equals, "=") && hastyCommits[strings.ToLower(s.optionValue(value))] {
-			r.patches = append(r.patches, patch{Span{copied, value.start}, "on "})
-			return value.end
+		if equals, value := s.Code(), s.Code(); s.Is(equals, "=") && hastyCommits[strings.ToLower(optionValue(&s, value))] {
+			r.patches = append(r.patches, patch{Span{Start: copied, End: value.Start}, "on "})
+			return value.End
 		}
 		return copied
 	}
@@ -30,19 +34,19 @@ func (r *rewriter) subscription(s scanner, copied int) int {
 	case !creates:
 		return copied
 	case options > 0:
-		r.patches = append(r.patches, patch{Span{copied, options}, waits + ", "})
+		r.patches = append(r.patches, patch{Span{Start: copied, End: options}, waits + ", "})
 		return options
 	}
-	r.patches = append(r.patches, patch{Span{copied, last.end}, " with (" + waits + ")"})
-	return last.end
+	r.patches = append(r.patches, patch{Span{Start: copied, End: last.End}, " with (" + waits + ")"})
+	return last.End
 }
 
-func (s *scanner) optionValue(t token) string {
+func optionValue(s *sqltext.Scanner, t sqltext.Token) string {
 	switch {
-	case t.isName():
-		return s.name(t)
-	case t.kind == tokenString:
-		return s.value(t)
+	case t.IsName():
+		return s.Name(t)
+	case t.Kind == sqltext.String:
+		return s.Value(t)
 	}
-	return string(s.bytes(t))
+	return string(s.Bytes(t))
 }

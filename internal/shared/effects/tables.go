@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -208,7 +210,7 @@ func (w *walker) readsServerState(reads []tableRead) bool {
 
 // storesStatistics is for a statement that reaches readsStatistics. A write's computed target reaches every view, so one that only it leads to does not count.
 func (w *walker) storesStatistics() bool {
-	if !slices.Contains(w.names, hole) {
+	if !slices.Contains(w.names, sqltext.Hole) {
 		return true
 	}
 	met := w.reached

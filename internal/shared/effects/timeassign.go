@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -10,22 +12,22 @@ import (
 
 // A store is a statement that gives values to variables, or to the function's result.
 type store struct {
-	targets []token // between commas; none for the result
-	sql     string  // the query whose columns they get, or empty if there is none
+	targets []sqltext.Token // between commas; none for the result
+	sql     string          // the query whose columns they get, or empty if there is none
 }
 
 // A declared is a variable and the tokens of its type.
-type declared struct{ name, typeName []token }
+type declared struct{ name, typeName []sqltext.Token }
 
 // stores notes that targets get the columns of the last piece.
-func (c *cutter) stores(targets []token) {
+func (c *cutter) stores(targets []sqltext.Token) {
 	c.stored = append(c.stored, store{targets, c.pieces[len(c.pieces)-1].sql})
 }
 
 // storesUnknown notes that any variable among tokens may get any value.
-func (c *cutter) storesUnknown(tokens []token) {
+func (c *cutter) storesUnknown(tokens []sqltext.Token) {
 	for i, t := range tokens {
-		if i > 1 && c.is(tokens[i-1], ".") && !c.starts(tokens[i+1:], "(") {
+		if i > 1 && c.Is(tokens[i-1], ".") && !c.starts(tokens[i+1:], "(") {
 			c.stored = append(c.stored, store{targets: tokens[i-2 : i+1]})
 		} else if c.variableName(t) != "" {
 			c.stored = append(c.stored, store{targets: tokens[i : i+1]})
@@ -36,27 +38,27 @@ func (c *cutter) storesUnknown(tokens []token) {
 // bodyConverts reports whether the scope's function may make a time from text.
 func (s *timeScope) bodyConverts() bool {
 	source := s.catalog.bodyOf(s.function.ID)
-	s.addSQL(scanner{text: []byte(source.SQL)})
-	body := cutter{scanner: scanner{text: []byte(source.PLpgSQL)}, variables: variables{}}
+	s.addSQL(sqltext.Scanner{Text: []byte(source.SQL)})
+	body := cutter{Scanner: sqltext.Scanner{Text: []byte(source.PLpgSQL)}, variables: variables{}}
 	if !body.cut() {
 		return true
 	}
 	trees := map[string]*pg.Node{}
 	for _, p := range body.pieces {
-		trees[p.sql] = s.addSQL(scanner{text: []byte(p.sql)})
+		trees[p.sql] = s.addSQL(sqltext.Scanner{Text: []byte(p.sql)})
 	}
 	for _, d := range body.declared {
 		t := s.declaredType(&body, d.typeName)
 		if d.name == nil && t != noTime { // a cursor's arguments
 			return true
 		} else if d.name != nil {
-			s.variables[body.name(d.name[0])] = append(s.variables[body.name(d.name[0])], t)
+			s.variables[body.Name(d.name[0])] = append(s.variables[body.Name(d.name[0])], t)
 		}
 	}
 	return s.converts() || slices.ContainsFunc(body.stored, func(st store) bool { return s.storeConverts(&body, st.targets, trees[st.sql]) })
 }
 
-func (s *timeScope) declaredType(body *cutter, typeName []token) timeness {
+func (s *timeScope) declaredType(body *cutter, typeName []sqltext.Token) timeness {
 	typeName, _ = body.until(typeName, "collate", "not")
 	head, rest := body.until(typeName, "%")
 	if body.starts(drop(rest, 1), "type") && len(head) > 0 || body.starts(head, "alias") {
@@ -71,14 +73,14 @@ func (s *timeScope) declaredType(body *cutter, typeName []token) timeness {
 	}
 	most := noTime
 	for i, t := range head {
-		if t.isName() && !body.starts(head[i+1:], ".") {
-			most = max(most, s.catalog.timenessOfName(body.name(t)))
+		if t.IsName() && !body.starts(head[i+1:], ".") {
+			most = max(most, s.catalog.timenessOfName(body.Name(t)))
 		}
 	}
 	return most
 }
 
-func (s *timeScope) storeConverts(body *cutter, targets []token, query *pg.Node) bool {
+func (s *timeScope) storeConverts(body *cutter, targets []sqltext.Token, query *pg.Node) bool {
 	values := outputsOf(query)
 	if targets == nil { // a row is returned only if its types are the very same
 		result := s.function.typing().Value
@@ -124,7 +126,7 @@ func fillsOwnRow(body *cutter, variable string, query *pg.SelectStmt) bool {
 	}
 	table, declares := query.FromClause[0].GetRangeVar().GetRelname(), false
 	for _, d := range body.declared {
-		if d.name == nil || body.name(d.name[0]) != variable {
+		if d.name == nil || body.Name(d.name[0]) != variable {
 			continue
 		}
 		head, _ := body.until(d.typeName, "%")
@@ -136,7 +138,7 @@ func fillsOwnRow(body *cutter, variable string, query *pg.SelectStmt) bool {
 }
 
 // takesTime reports whether a variable, or a field or an element of one, may hold a time.
-func (s *timeScope) takesTime(body *cutter, target []token) bool {
+func (s *timeScope) takesTime(body *cutter, target []sqltext.Token) bool {
 	_, field := body.until(target, ".")
 	switch {
 	case len(target) == 0:
@@ -148,5 +150,5 @@ func (s *timeScope) takesTime(body *cutter, target []token) bool {
 	}
 	name := body.variableName(field[1])
 	found := slices.Concat(s.columns(name), s.variables[name])
-	return found == nil || anyTime(found) || !body.is(target[0], "new", "old") && (s.opaque || s.aliases[name] != nil)
+	return found == nil || anyTime(found) || !body.Is(target[0], "new", "old") && (s.opaque || s.aliases[name] != nil)
 }

@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -26,14 +28,14 @@ func (s Scope) MayMakeTimeFromText(q *Query, statement []byte) bool {
 	if known := q.timeInput.Load(); known != timeInputUnasked {
 		return known == timeInputPossible
 	}
-	may := s.catalog.mayMakeTime(q.Names(), scanner{text: statement, dialect: s.Lexing.dialect()})
+	may := s.catalog.mayMakeTime(q.Names(), sqltext.Scanner{Text: statement, Dialect: s.Lexing.Dialect()})
 	if len(q.Statements) == 1 {
 		q.timeInput.Store(map[bool]uint32{false: timeInputNone, true: timeInputPossible}[may])
 	}
 	return may
 }
 
-func (c *catalog) mayMakeTime(names []string, statement scanner) bool {
+func (c *catalog) mayMakeTime(names []string, statement sqltext.Scanner) bool {
 	var relations []*unit
 	others := []*unit{c.unit(databaseUnit)}
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == unnamed }) {
@@ -76,9 +78,9 @@ func newTimeScope(c *catalog, relations []*unit, function *unit) *timeScope {
 }
 
 // addSQL adds some statements to the scope, and returns the tree of the last.
-func (s *timeScope) addSQL(text scanner) (tree *pg.Node) {
-	for span, ok := text.statement(); ok; span, ok = text.statement() {
-		src := newSource(text.over(span), s.catalog, nil)
+func (s *timeScope) addSQL(text sqltext.Scanner) (tree *pg.Node) {
+	for span, ok := text.Statement(); ok; span, ok = text.Statement() {
+		src := newSource(text.Over(span), s.catalog, nil)
 		s.trees = nil // spell changes them
 		if tree = s.parse(src); tree == nil {
 			s.unparsed = true

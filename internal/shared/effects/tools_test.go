@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	. "holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -36,7 +37,7 @@ func TestPostgresToolsAreUnderstood(t *testing.T) {
 		run("psql", append(commands, "-X")...)
 
 		texts := loggedStatements(t, server)
-		for _, span := range Split([]byte(dump), Lexing{}, nil) {
+		for _, span := range sqltext.Split([]byte(dump), Lexing{}, nil) {
 			texts = append(texts, dump[span.Start:span.End])
 		}
 		for _, text := range append(texts, dump) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -96,26 +98,26 @@ func (w *walker) noteBody(text string) {
 }
 
 // bodyTraits returns what the text of a function adds to its plans.
-func (c *catalog) bodyTraits(s scanner) (traits Traits) {
-	var previous token
-	for t := s.code(); t.kind != tokenEnd; previous, t = t, s.code() {
-		if t.kind == tokenString && strings.ContainsAny(s.value(t), "."+hole) {
+func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
+	var previous sqltext.Token
+	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
+		if t.Kind == sqltext.String && strings.ContainsAny(s.Value(t), "."+sqltext.Hole) {
 			traits |= PlansByRole // it may be a regclass or the like that names a schema
 		}
-		if t.kind == tokenString && readBySetting.MatchString(s.value(t)) {
+		if t.Kind == sqltext.String && readBySetting.MatchString(s.Value(t)) {
 			traits |= FoldsSetting
 		}
 		switch {
-		case s.is(t, "record", "cursor"): // a loop over a cursor declares its own record
+		case s.Is(t, "record", "cursor"): // a loop over a cursor declares its own record
 			traits |= PlansByMoment
-		case s.is(t, ".") && previous.isName():
-			if c.closedSchemas(s.name(previous)) != nil {
+		case s.Is(t, ".") && previous.IsName():
+			if c.closedSchemas(s.Name(previous)) != nil {
 				traits |= PlansByRole
 			}
-		case t.kind != tokenString, s.is(previous, "raise", "exception", "warning", "notice", "info", "log", "debug"):
-		case s.mayMeanNow(t) && (bytes.IndexByte(s.bytes(t), '\\') < 0 || mayBeRelativeTime.MatchString(s.value(t))):
+		case t.Kind != sqltext.String, s.Is(previous, "raise", "exception", "warning", "notice", "info", "log", "debug"):
+		case s.MayMeanNow(t) && (bytes.IndexByte(s.Bytes(t), '\\') < 0 || mayBeRelativeTime.MatchString(s.Value(t))):
 			traits |= PlansByMoment
-		case bytes.ContainsAny(s.bytes(t), "0123456789"):
+		case bytes.ContainsAny(s.Bytes(t), "0123456789"):
 			traits |= PlansByZone
 		}
 	}
@@ -127,7 +129,7 @@ var pureBuiltins = strings.Fields(`abs array_length array_to_string btrim cardin
 	decode encode extract floor initcap left length lower lpad ltrim md5 mod position power regexp_replace repeat replace reverse right round
 	rpad rtrim sha256 split_part sqrt string_to_array strpos substr substring translate trunc upper`)
 
-var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + hole)
+var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + sqltext.Hole)
 
 // planMayHoldClause is false for the SET clauses that no plan holds, or that count as a Switch.
 func planMayHoldClause(name string) bool {

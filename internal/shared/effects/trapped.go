@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -26,7 +28,7 @@ func (w *walker) readsSequence(n *pg.FuncCall, schema, function string, args arg
 		return
 	}
 	for _, text := range args.texts(0) {
-		schema, name, ok := splitQualified(text, w.src.dialect)
+		schema, name, ok := sqltext.SplitQualified(text, w.src.Dialect)
 		found, complete := w.relations(schema, name)
 		if !ok || !complete {
 			w.Currvals = append(w.Currvals, 0)
@@ -40,8 +42,8 @@ func (w *walker) readsSequence(n *pg.FuncCall, schema, function string, args arg
 }
 
 // namesUndefined reports whether t may be the condition of a handler that traps 55000.
-func (c *cutter) namesUndefined(t token) bool {
-	return c.is(t, "others", "object_not_in_prerequisite_state") || t.kind == tokenString && c.value(t) == "55000"
+func (c *cutter) namesUndefined(t sqltext.Token) bool {
+	return c.Is(t, "others", "object_not_in_prerequisite_state") || t.Kind == sqltext.String && c.Value(t) == "55000"
 }
 
 // noteTrap follows the analysis of a PL/pgSQL body, before which so many calls had been noted.
@@ -52,7 +54,7 @@ func (w *walker) noteTrap(body *cutter, calls int) {
 	}
 	w.Flags |= traps.hidden()
 	handler := slices.IndexFunc(body.tokens, body.namesUndefined)
-	draws := func(t token) bool { return t.isName() && strings.EqualFold(body.name(t), "nextval") }
+	draws := func(t sqltext.Token) bool { return t.IsName() && strings.EqualFold(body.Name(t), "nextval") }
 	if len(w.Currvals) > calls && slices.ContainsFunc(body.tokens[handler:], draws) {
 		w.Flags |= Opaque
 	}
@@ -64,7 +66,7 @@ func (a *Analyzer) Drawing(sequence string, lexing Lexing) (st Statement) {
 		if u := a.catalog.unit(nodeOf(ofRelation, oid, 0)); u != nil && u.Sequence {
 			st.Sequences = []uint32{uint32(oid)}
 		}
-	} else if schema, name, ok := splitQualified(sequence, lexing.dialect()); ok {
+	} else if schema, name, ok := sqltext.SplitQualified(sequence, lexing.Dialect()); ok {
 		for _, r := range a.catalog.named(name).relations {
 			if id := r.Actions[actAdvance]; id != 0 && (schema == "" || r.Schema == "" || schema == r.Schema) {
 				st.Sequences = append(st.Sequences, a.catalog.unit(id).node(id).Sequences...)

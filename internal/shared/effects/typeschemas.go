@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	"github.com/zeebo/xxh3"
 )
 
@@ -24,7 +26,7 @@ func (c *catalog) closedSchemas(name string) (oids []uint32) {
 		return nil
 	}
 	for _, b := range u.Bindings {
-		mayBe := b.Schema == name || name == hole || len(name) > maxNameLength && strings.HasPrefix(name, b.Schema)
+		mayBe := b.Schema == name || name == sqltext.Hole || len(name) > sqltext.MaxNameLength && strings.HasPrefix(name, b.Schema)
 		if mayBe && b.Schema != "" && (b.Schema != "public" || !c.OpenPublic) {
 			oids = append(oids, b.OID)
 		}
@@ -51,8 +53,8 @@ func (w *walker) noteTypeSchemas(body *cutter) {
 		note(parts[0], parts[1])
 	}
 	for _, name := range body.unqualified {
-		if found := w.find(name); name == hole {
-			note(hole, name)
+		if found := w.find(name); name == sqltext.Hole {
+			note(sqltext.Hole, name)
 		} else if len(found.relations) == 1 {
 			note(found.relations[0].Schema, name)
 		} else if len(found.types) == 1 {

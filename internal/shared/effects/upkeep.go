@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -29,7 +31,7 @@ func (w *walker) upkeep(tables ...*pg.RangeVar) {
 		found = append(found, w.actOn(table)...)
 	}
 	if len(tables) == 0 || tables[0] == nil {
-		found = w.findAnywhere(hole).relations
+		found = w.findAnywhere(sqltext.Hole).relations
 	}
 	var reads []tableRead
 	for _, r := range found {

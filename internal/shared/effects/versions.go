@@ -16,8 +16,8 @@ func (w *writer) onlyAName(word []byte) bool {
 	if server := w.catalog.Server; server == 0 || keywordSince[string(word)] <= server {
 		return false
 	}
-	ahead := w.scanner
-	return string(word) != "json" || ahead.peekByte() == '(' // version 16 has IS JSON and FORMAT JSON
+	ahead := w.Scanner
+	return string(word) != "json" || ahead.PeekByte() == '(' // version 16 has IS JSON and FORMAT JSON
 }
 
 // knownNodes are the nodes of stored trees that do nothing beyond what treeReader finds in their fields.

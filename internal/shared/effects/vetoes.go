@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -69,24 +71,24 @@ func (w *walker) passesRow(function nodeID, a action) bool {
 var triggerRows = map[action][]string{actInsert: {"new"}, actUpdate: {"new", "old"}, actDelete: {"old"}}
 
 // neverReturnsNull reports whether each RETURN of a PL/pgSQL body gives one of those, and nothing can have assigned to it as a whole.
-func neverReturnsNull(s scanner, a action) bool {
-	body := cutter{scanner: s, variables: variables{"new": {}, "old": {}}}
+func neverReturnsNull(s sqltext.Scanner, a action) bool {
+	body := cutter{Scanner: s, variables: variables{"new": {}, "old": {}}}
 	if !body.cut() {
 		return false
 	}
-	isRow := func(t token) bool { return slices.Contains(triggerRows[a], body.variableName(t)) }
+	isRow := func(t sqltext.Token) bool { return slices.Contains(triggerRows[a], body.variableName(t)) }
 	for i, t := range body.tokens {
 		rest := body.tokens[i+1:]
 		switch {
-		case body.is(t, "return"):
-			if len(rest) < 2 || !isRow(rest[0]) || !body.is(rest[1], ";") {
+		case body.Is(t, "return"):
+			if len(rest) < 2 || !isRow(rest[0]) || !body.Is(rest[1], ";") {
 				return false
 			}
-		case body.is(t, "call"):
+		case body.Is(t, "call"):
 			return false // it assigns to its INOUT arguments
 		case !isRow(t) || body.starts(rest, "."):
 		case body.starts(rest, ":="), i == 0,
-			body.is(body.tokens[i-1], ";", ">>", "declare", "begin", "then", "else", "loop", "into", "strict", "for", "foreach"):
+			body.Is(body.tokens[i-1], ";", ">>", "declare", "begin", "then", "else", "loop", "into", "strict", "for", "foreach"):
 			return false
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/shared/sqltext"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
@@ -126,7 +128,7 @@ func (w *walker) run(src *source) bool {
 		w.Flags |= TransactionTime
 	}
 	if src.tooLarge && !src.broken {
-		return w.mayTakeTime() && w.loosely(src.scanner)
+		return w.mayTakeTime() && w.loosely(src.Scanner)
 	}
 	tree := w.parse(src)
 	if tree != nil {
@@ -165,8 +167,8 @@ func (w *walker) within(size int, analyse func(inner *walker)) {
 }
 
 // scan returns a scanner for SQL that was found within the current statement.
-func (w *walker) scan(text string) scanner {
-	s := scanner{text: []byte(text), dialect: w.src.dialect}
+func (w *walker) scan(text string) sqltext.Scanner {
+	s := sqltext.Scanner{Text: []byte(text), Dialect: w.src.Dialect}
 	w.catalog.sight.read(s)
 	return s
 }
@@ -174,8 +176,8 @@ func (w *walker) scan(text string) scanner {
 // sql analyses the statements of text, and tells whether they all parsed.
 func (w *walker) sql(text string) bool {
 	s := w.scan(text)
-	for span, ok := s.statement(); ok; span, ok = s.statement() {
-		if !w.run(newSource(s.over(span), w.catalog, nil)) {
+	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
+		if !w.run(newSource(s.Over(span), w.catalog, nil)) {
 			return false
 		}
 	}
@@ -205,7 +207,7 @@ func (w *walker) useAll(objects []object) {
 }
 
 // comparable tells whether the statement and the snapshot spell names alike.
-func (w *walker) comparable() bool { return w.catalog.UTF8 && w.src.charset == charsetUTF8 }
+func (w *walker) comparable() bool { return w.catalog.UTF8 && w.src.Charset == sqltext.UTF8 }
 
 // qualified returns the last two parts of a dotted name.
 func (w *walker) qualified(parts []*pg.Node) (schema, name string) {
@@ -222,7 +224,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 		return nil, false
 	}
 	w.catalog.sight.qualify(schema)
-	unsure := strings.Contains(name, hole)
+	unsure := strings.Contains(name, sqltext.Hole)
 	for _, r := range w.find(name).relations {
 		if r.Schema == "pg_catalog" && unsure {
 			continue
@@ -247,12 +249,12 @@ func (w *walker) act(schema, name string, actions ...action) []*relation {
 			w.advanceUnknown()
 		}
 	}
-	if start, _, computed := strings.Cut(name, hole); computed && !w.inTarget && (strings.HasPrefix("pg_", start) || strings.HasPrefix(start, "pg_")) && slices.Contains(actions, actRead) {
+	if start, _, computed := strings.Cut(name, sqltext.Hole); computed && !w.inTarget && (strings.HasPrefix("pg_", start) || strings.HasPrefix(start, "pg_")) && slices.Contains(actions, actRead) {
 		w.use(readsStatistics) // it may be any of the server's own views
 	}
 	for _, r := range found {
 		for _, a := range actions {
-			if w.use(r.Actions[a]); w.inTarget && strings.Contains(name, hole) {
+			if w.use(r.Actions[a]); w.inTarget && strings.Contains(name, sqltext.Hole) {
 				w.Guessed = append(w.Guessed, r.Actions[a])
 			}
 		}

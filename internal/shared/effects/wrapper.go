@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 // A wrapper is a function whose effects may depend on its arguments, such as
@@ -72,7 +74,7 @@ func (w *walker) callFunction(f object, args arguments) {
 	for i, name := range f.Wrapper.Params {
 		v := &variable{initial: func() []string { return args.texts(i) }, givenTame: args.at(i).tame, givenNotNull: args.at(i).notNull, textual: true}
 		if bound := args.param(i); bound > 0 && i < len(f.Wrapper.Texts) && f.Wrapper.Texts[i] {
-			v.initial = func() []string { return []string{boundHole + strconv.Itoa(bound) + hole} }
+			v.initial = func() []string { return []string{boundHole + strconv.Itoa(bound) + sqltext.Hole} }
 		}
 		params["$"+strconv.Itoa(i+1)] = v
 		if name != "" && !mayNameColumns.MatchString(f.Wrapper.SQL) {
@@ -93,12 +95,12 @@ func (w *walker) callFunction(f object, args arguments) {
 }
 
 // boundHole, a parameter's number and a hole stand for a bound value in a wrapper.
-const boundHole = hole + "$"
+const boundHole = sqltext.Hole + "$"
 
 // boundName recognises a setting's name that is a constant and then a bound value.
 func boundName(written string) (_ Setting, is bool) {
 	prefix, rest, _ := strings.Cut(written, boundHole)
-	number, closed := strings.CutSuffix(rest, hole)
+	number, closed := strings.CutSuffix(rest, sqltext.Hole)
 	param, _ := strconv.Atoi(number) // anything else gives zero
 	return Setting{Prefix: LowerASCII(prefix), Param: param}, closed && param > 0 && IsASCII(prefix)
 }
@@ -112,7 +114,7 @@ type passing struct {
 // worthFollowing drops the calls of any function that is also called without a constant.
 func worthFollowing(calls []passing) []passing {
 	for _, call := range slices.Clone(calls) {
-		if !slices.ContainsFunc(call.Args, func(arg string) bool { return arg != hole }) {
+		if !slices.ContainsFunc(call.Args, func(arg string) bool { return arg != sqltext.Hole }) {
 			calls = slices.DeleteFunc(calls, func(other passing) bool { return other.Function == call.Function })
 		}
 	}

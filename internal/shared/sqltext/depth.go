@@ -1,4 +1,4 @@
-package effects
+package sqltext
 
 // maxDepth bounds the height of a parse tree, in tokens. The parser's C code
 // recurses over the tree without a check, and would overrun its stack. This
@@ -8,10 +8,10 @@ const maxDepth = 1000
 // bracketDepth is what a pair of brackets counts for: it can add a few nodes.
 const bracketDepth = 6
 
-// depthGauge gives an upper bound of a tree's height from its tokens. Operators
+// DepthGauge gives an upper bound of a tree's height from its tokens. Operators
 // nest within a run of tokens that has no comma, AND or OR, since the grammar
 // keeps those flat. Set operations and joins nest across runs.
-type depthGauge struct {
+type DepthGauge struct {
 	level
 	outer []level
 }
@@ -34,25 +34,25 @@ func (l *level) endRun() {
 
 func (l *level) height() int { return max(l.earlier, l.chain+max(l.deepest, l.run+l.inner)) }
 
-func (g *depthGauge) pop() {
+func (g *DepthGauge) pop() {
 	height := g.height() + bracketDepth
 	g.level, g.outer = g.outer[len(g.outer)-1], g.outer[:len(g.outer)-1]
 	g.inner = max(g.inner, height)
 }
 
-// add takes the next token, and tells whether the tree is still low enough.
-func (g *depthGauge) add(s *scanner, previous, t token) bool {
+// Add takes the next token, and tells whether the tree is still low enough.
+func (g *DepthGauge) Add(s *Scanner, previous, t Token) bool {
 	g.run++
 	switch {
-	case t.kind == tokenOperator:
-		g.run += t.end - t.start - 1 // +-+- is four operators
-	case t.kind != tokenWord && t.kind != tokenPunct:
-	case s.is(t, ","):
+	case t.Kind == Operator:
+		g.run += t.End - t.Start - 1 // +-+- is four operators
+	case t.Kind != Word && t.Kind != Punct:
+	case s.Is(t, ","):
 		g.endRun()
-	case s.is(t, ";"):
+	case s.Is(t, ";"):
 		g.earlier, g.chain = max(g.earlier, g.height()), 0
 		g.deepest, g.run, g.inner = 0, 0, 0
-	case s.is(t, ")", "]"):
+	case s.Is(t, ")", "]"):
 		// CASE can also be a column label, which no END closes.
 		for g.isCase {
 			g.pop()
@@ -60,28 +60,28 @@ func (g *depthGauge) add(s *scanner, previous, t token) bool {
 		if len(g.outer) > 0 {
 			g.pop()
 		}
-	case s.is(t, "(", "["):
+	case s.Is(t, "(", "["):
 		g.level, g.outer = level{}, append(g.outer, g.level)
-	case s.is(previous, "."):
-	case s.is(t, "case"):
+	case s.Is(previous, "."):
+	case s.Is(t, "case"):
 		g.level, g.outer = level{isCase: true}, append(g.outer, g.level)
-	case g.isCase && s.is(t, "end"):
+	case g.isCase && s.Is(t, "end"):
 		g.pop()
-	case s.is(t, "between"):
+	case s.Is(t, "between"):
 		g.betweens++
-	case g.betweens > 0 && s.is(t, "and"):
+	case g.betweens > 0 && s.Is(t, "and"):
 		g.betweens--
-	case s.is(t, "and", "or", "when"):
+	case s.Is(t, "and", "or", "when"):
 		g.endRun()
-	case s.is(t, "union", "intersect", "except", "join"):
+	case s.Is(t, "union", "intersect", "except", "join"):
 		g.chain++
 		g.endRun()
 	}
 	return g.height()+len(g.outer)*bracketDepth <= maxDepth
 }
 
-// finish is add for the end of the statement.
-func (g *depthGauge) finish() bool {
+// Finish is add for the end of the statement.
+func (g *DepthGauge) Finish() bool {
 	for len(g.outer) > 0 {
 		g.pop()
 	}
