@@ -278,7 +278,7 @@ func (s *Session) gotLocks(e *expect, row *wire.Reader) {
 	listed, complete := probe.ParseAdvisoryLocks(string(row.Value()))
 	if logged := row.Value(); len(logged) == 8 {
 		s.backend.life.seen(w.tenure.SentAbove(), control.LSN(binary.BigEndian.Uint64(logged)))
-		w.round, w.rowsSince = s.r.seals.join(), true
+		w.draws.AwaitLog(&s.r.seals)
 		s.sealOutput()
 	}
 	last := slices.Index(h.steps, step)

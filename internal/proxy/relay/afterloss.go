@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -145,7 +146,7 @@ func (s *Session) judgedLate() bool {
 func (s *Session) loseSequencesOf(st *effects.Statement) {
 	drawn := s.sequences.Affected(nil, st.Sequences)
 	if st.Unseen {
-		drawn = s.sequences.Affected(drawn, anySequence)
+		drawn = s.sequences.Affected(drawn, seal.AnySequence)
 	}
 	for _, oid := range drawn {
 		s.sequences.Set(oid, session.Lost)

@@ -290,7 +290,7 @@ func (b *Backend) stream(p []byte, midMessage bool) {
 	if s := b.queue.Front().s; s != nil && b.queue.Front().reads == exchange.CursorRows {
 		s.w.holdings.cursor.unfit = true
 	} else if s != nil {
-		s.w.noteRows()
+		s.w.draws.NoteRows()
 		s.w.noteReplyTo(b.queue.Front())
 		if e := b.queue.Front(); e.values != 0 {
 			s.noteValues(e, p, true)

@@ -101,7 +101,7 @@ func (s *Session) mayFetch(name []byte, limit int) bool {
 		w.tenure.Sees(s.r.surelySeen())
 	}
 	if len(name) > 0 { // it may be a cursor's
-		w.drawOn(w.byCursors)
+		w.draws.RunCursors(w.owesNoReply())
 	}
 	return true
 }

@@ -99,7 +99,7 @@ func (r *Relay) releaseSafe() {
 // releaseProven lets the session go on if its claim is proven.
 func (s *Session) releaseProven() {
 	w, b := s.w, s.backend
-	if w.replica && !s.checkFresh() || w.heldFor > s.r.seals.sealed || s.awaitsRound() {
+	if w.replica && !s.checkFresh() || w.draws.Holds(&s.r.seals) || s.awaitsRound() {
 		return
 	}
 	shown, proven := w.out.Prove(&s.r.frontier)

@@ -286,7 +286,8 @@ func (s *Session) judgedAgain() bool {
 		return false
 	}
 	if !early && w.check != 0 {
-		w.check, w.unchecked, w.late, s.backend.checks.heard = 0, 0, noLateDraw, db.news()
+		w.check, w.unchecked, s.backend.checks.heard = 0, 0, db.news()
+		w.draws.Checked()
 	}
 	for _, name := range w.suspects {
 		if value, _ := w.delta.Value(name); value != nil && *value == "" {

@@ -31,7 +31,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
 			return
 		case untold:
-		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.drew && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
+		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.draws.Drew() && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}
@@ -98,7 +98,7 @@ func (s *Session) deliverAhead() bool {
 }
 
 func (s *Session) offer(midMessage, keepTag bool) bool {
-	if w := s.w; w.rowsSince && !w.commit.Settled() { // see settle
+	if w := s.w; w.draws.MayShow() && !w.commit.Settled() { // see settle
 		w.assumeLateDraw()
 		s.sealOutput()
 	}

@@ -67,7 +67,7 @@ func (s *Session) sendAtRequestEnd() bool {
 		return false
 	}
 	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
-	if s.owesCheck() && (!putOff || w.late != noLateDraw) && (facts&^probe.Isolation != 0 || len(w.unasked) > 0) &&
+	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
 		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
 	} else if !putOff && s.checkSchema(exchange.Support) {

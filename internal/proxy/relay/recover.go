@@ -317,9 +317,9 @@ func (s *Session) lostState() *wire.Error {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.showsNone || w.flags&effects.SessionLock != 0 || w.lacksChain():
+	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.draws.ShowsNone() || w.flags&effects.SessionLock != 0 || w.lacksChain():
 		return false
-	case w.drew && w.out.Len() > 0 && s.unsealed(w.rowsSince):
+	case w.draws.Drew() && w.out.Len() > 0 && s.unsealed(w.draws.MayShow()):
 		return false // its replies may show a value that the new primary will issue again
 	case (w.closedBy != nil || w.backendBlock == toRollBack && !w.overran) && w.commit.Failed():
 		s.loseSequences()

@@ -33,6 +33,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -182,7 +183,7 @@ type Relay struct {
 	schemas
 	turns
 	memory
-	seals   seals
+	seals   seal.Rounds
 	cursors cursorStore
 	keeping keeping
 
@@ -268,7 +269,7 @@ func (r *Relay) enterEpoch() {
 	r.dropFeed()
 	r.forgetGenerations()
 	r.changeOver()
-	r.seals.newEpoch()
+	r.seals.NewEpoch()
 	r.yielding, r.tables.kept = false, nil
 }
 

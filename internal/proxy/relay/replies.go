@@ -27,7 +27,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	}
 	switch msg[0] {
 	case wire.DataRow, wire.CopyData, functionCallResponse:
-		w.noteRows()
+		w.draws.NoteRows()
 		fallthrough
 	case wire.CommandComplete, wire.PortalSuspended:
 		w.noteReplyTo(e)
@@ -162,7 +162,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		s.commitNotice(msg)
 	case e.role == exchange.Client && (e.lock == nil || e.lock.hear(msg) != nil):
 		b := s.backend
-		w.noteRows()
+		w.draws.NoteRows()
 		w.noteReplyTo(e)
 		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.asked > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
@@ -206,12 +206,12 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	w.holdings.rewritten, w.holdings.shown = nil, nil
 	if w.commit.Fail(); mayQuoteValue(code) {
-		w.noteRows()
+		w.draws.NoteRows()
 	}
 	if e.role != exchange.Loan {
 		w.assumeLateDraw()
 	}
-	w.rowsSince, w.unreadable = true, w.unreadable || w.drew && e.role == exchange.Closing // a deferred trigger may have drawn
+	w.draws.NoteError(e.role == exchange.Closing)
 	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == exchange.Loan
 	if string(code) == failure.CodeCanceled {
 		w.overran = w.timed || s.madeWay()

@@ -35,7 +35,7 @@ func (s *Session) mayHaveChanged(on relied) bool {
 
 func (s *Session) noteSchemaDebts(o *transactionEnd) {
 	w, d := s.w, &o.debts
-	d.changed, d.setBack = w.flags&effects.Schema != 0 || w.schema.publishing, w.announcesSetval() || w.schema.publishing
+	d.changed, d.setBack = w.flags&effects.Schema != 0 || w.schema.publishing, w.draws.OwesSetval(w.flags) || w.schema.publishing
 	if o.doomIfCommitted != errLostToDefinition {
 		return
 	}

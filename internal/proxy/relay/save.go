@@ -360,7 +360,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	}
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
-	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.rowsSince || w.out.Len() == 0)) &&
+	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0)) &&
 		w.asked == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
 	o.onlyRead = s.listenerOnlyRead()
 	if o.replied = o.replied && !k.tooLarge; o.mayCommit() || o.locking {

@@ -53,7 +53,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
 		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Untriggered() // see sendCheck
 		w.owesDomains = true
-		w.noteLateDraw(st)
+		w.draws.NeedsCheck(st, w.read)
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *Session) putsOffCheck() bool {
 		return false
 	}
 	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
-	if w.block && !w.recovered && w.late < willShowLateDraw && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+	if w.block && !w.recovered && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck
 	}

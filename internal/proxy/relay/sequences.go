@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -118,7 +119,7 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 			changed = s.sequences.Affected(changed, s.drawnBy(st))
 		}
 		if i < len(stmts)-1 && (s.mayDrawUnseen(&stmts[i]) || stmts[i].Flags&effects.Defines == effects.Defines) {
-			changed = s.sequences.Affected(changed, anySequence)
+			changed = s.sequences.Affected(changed, seal.AnySequence)
 		}
 	}
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
@@ -175,7 +176,7 @@ func (s *Session) holdsTrapped(stmts []effects.Statement) bool {
 func (s *Session) noteSequences(st *effects.Statement) {
 	// DDL seldom draws, so after that it is only an older value that must not stand.
 	if s.noteDrawnBy(st); s.mayDrawUnseen(st) && (len(s.sequences) > 0 || st.Flags&effects.Schema == 0) {
-		s.mayAdvance(anySequence)
+		s.mayAdvance(seal.AnySequence)
 	}
 }
 
@@ -233,7 +234,7 @@ func (s *Session) drawnBy(st *effects.Statement) []uint32 {
 	if drawn := s.reachedBy(st); len(drawn) <= maxReadBack {
 		return drawn
 	}
-	return anySequence
+	return seal.AnySequence
 }
 
 // reachedBy is a guess. It leaves out only sequences of which the session has no value, so a wrong one costs an error from currval.

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
@@ -139,7 +140,7 @@ type attempt struct {
 	displacement displacement
 	tenure       tenure.Tenure
 	resting
-	draws
+	draws seal.Draws
 	introspection
 	lending
 	restoration

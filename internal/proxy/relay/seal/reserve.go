@@ -1,4 +1,4 @@
-package relay
+package seal
 
 import (
 	"maps"
@@ -22,8 +22,14 @@ const (
 	floorLife, mostPacedSpan = time.Second, 1 << 13
 )
 
-// sequenceRoom is what the relay knows of one sequence.
-type sequenceRoom struct {
+// Agent grants reservations, which last for a time by its clock.
+type Agent interface {
+	Now() time.Duration
+	Reserve(r control.Reservation, done func(granted bool))
+}
+
+// room is what the proxy knows of one sequence.
+type room struct {
 	control.Reservation // its Span is zero until one is granted
 	until               time.Duration
 
@@ -41,50 +47,49 @@ type sequenceRoom struct {
 }
 
 type reserves struct {
-	bySequence map[control.Reservation]*sequenceRoom // without their spans, or their floors' values
+	bySequence map[control.Reservation]*room // without their spans, or their floors' values
 	weededAt   time.Duration
 }
 
-func (r *Relay) roomOf(key control.Reservation) *sequenceRoom {
-	c := &r.seals.reserves
-	if r.now-c.weededAt > control.ReservationLife {
-		c.weededAt = r.now
-		maps.DeleteFunc(c.bySequence, func(_ control.Reservation, q *sequenceRoom) bool { return r.now-q.usedAt > control.ReservationLife })
+func (c *reserves) roomOf(key control.Reservation, now time.Duration) *room {
+	if now-c.weededAt > control.ReservationLife {
+		c.weededAt = now
+		maps.DeleteFunc(c.bySequence, func(_ control.Reservation, q *room) bool { return now-q.usedAt > control.ReservationLife })
 	}
 	q := c.bySequence[key]
 	if q == nil {
-		if q = (&sequenceRoom{Reservation: key}); c.bySequence == nil {
-			c.bySequence = map[control.Reservation]*sequenceRoom{}
+		if q = (&room{Reservation: key}); c.bySequence == nil {
+			c.bySequence = map[control.Reservation]*room{}
 		}
 		c.bySequence[key] = q
 	}
-	q.usedAt, q.uses = r.now, min(q.uses+1, worthReserving)
+	q.usedAt, q.uses = now, min(q.uses+1, worthReserving)
 	return q
 }
 
 // covers reports whether no later primary can issue a value that has just been read.
-func (r *Relay) covers(q *sequenceRoom, n int64) bool {
+func (q *room) covers(n int64, agent Agent) bool {
 	if !q.anchored {
 		return false
 	}
 	if lead := uint64(max(n, q.anchor) - min(n, q.anchor)); lead <= control.MaxSpan/3 { // nothing is reserved for a bulk load or a setval
 		q.lead = max(q.lead, lead)
-		r.renewIfDue(q)
+		q.renewIfDue(agent)
 	}
 	distance, reached := q.Floor.To(n)
-	return reached && distance <= uint64(q.Span) && r.world.Now() < q.until
+	return reached && distance <= uint64(q.Span) && agent.Now() < q.until
 }
 
 // floorFor rounds the anchor back to a multiple of half the span, so that proxies ask for the same floors.
-func (q *sequenceRoom) floorFor(span int64) int64 {
+func (q *room) floorFor(span int64) int64 {
 	if q.Floor.Descends {
 		return q.anchor | (span/2 - 1)
 	}
 	return q.anchor &^ (span/2 - 1)
 }
 
-func (r *Relay) renewIfDue(q *sequenceRoom) {
-	now := r.world.Now()
+func (q *room) renewIfDue(agent Agent) {
+	now := agent.Now()
 	live, age := now < q.until, now-q.askedAt
 	halfUsed := live && q.floorFor(q.Span) != q.Floor.Value
 	due := !q.refused && (!live || halfUsed || 4*q.lead > uint64(q.Span) && q.Span < control.MaxSpan) || age > control.ReservationLife/2
@@ -101,7 +106,7 @@ func (r *Relay) renewIfDue(q *sequenceRoom) {
 	wanted.Span = min(control.MaxSpan, max(control.MinSpan, min(paced, mostPacedSpan), int64(1)<<bits.Len64(headroom*q.lead)))
 	wanted.Floor.Value = q.floorFor(wanted.Span)
 	q.lead, q.asking, q.askedAt = 0, true, now
-	r.world.Reserve(wanted, func(granted bool) {
+	agent.Reserve(wanted, func(granted bool) {
 		switch q.asking = false; {
 		case q.drops != drops:
 		case granted:
