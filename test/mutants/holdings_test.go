@@ -33,7 +33,7 @@ var holdingRules = []mutation{
 	{"shared/control/pgservices/placeholder.go", "results[1].CommandTag.RowsAffected() == 0", "results[1].CommandTag.RowsAffected() < 0", "./internal/shared/control/pgservices TestALockTakenOnAPrimary"},
 	{"shared/control/pgservices/rivals.go", "for _, xid := range writer.XIDs {", "for _, xid := range writer.XIDs[:1] {", byRivals + "it_changes_a_row"},
 	{"shared/control/pgservices/rivals.go", "or locktype = 'advisory' and", "or false and", byRivals + "it_has_had_an"},
-	{"proxy/relay/locks.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
+	{"proxy/relay/replayqueue/queue.go", "caughtUp = true", "", byRivals + "it_has_had_a_written"},
 }
 
 func TestEachRuleForHoldingsHasItsMutant(t *testing.T) { tryMutants(t, holdingRules) }

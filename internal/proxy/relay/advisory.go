@@ -158,7 +158,7 @@ func (s *Session) mayRunLockStep(step *lockStep) bool {
 			return false
 		}
 	}
-	return !step.takes || !s.awaitsLocks() || s.verified() // a replay passes the gate only for what it has had
+	return !step.takes || !s.w.basis.Locks().Awaited() || s.verified() // a replay passes the gate only for what it has had
 }
 
 func (step *lockStep) mayFreeOneOf(locks session.Locks) bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -38,7 +39,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if w.options.follow(st); effects.ProvenRead(st) {
 		return // its replies are all that it does
 	}
-	s.noteWrites(st)
+	s.r.forecast.Writes(forecast.Client{Database: s.class.Database, PID: s.key.PID}, st)
 	w.tenure.Sending(st)
 	if w.basis.Sent(st, db.environment()); !w.journal.Verifying() || !w.basis.Relied() {
 		return

@@ -39,16 +39,6 @@ func TestAListenCostsTheSameBesideManyChannels(t *testing.T) {
 	}
 }
 
-func TestUnreplayableShapesPastTheLimitShareARow(t *testing.T) {
-	r := newSimulation(t, 1, 2).relay
-	for i := range 10_000 {
-		r.forecast.count(barredShape{"app", strconv.Itoa(i), "why"})
-	}
-	if others := r.forecast.barred[barredShape{"", "(others)", "why"}]; len(r.forecast.barred) != 1001 || others != 9000 {
-		t.Errorf("%d rows, and %d others", len(r.forecast.barred), others)
-	}
-}
-
 // vastFleet is a World whose proxies have ten times the sessions that can be listed.
 type vastFleet struct{ *simulation }
 

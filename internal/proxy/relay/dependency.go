@@ -43,7 +43,7 @@ func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
 	if !w.block || on == effects.OnOwnRows {
 		return
 	}
-	if s.watchTables(tables); on == effects.OnChance || tables == nil {
+	if s.r.forecast.Watch(&w.resting, s.class.Database, w.query, tables); on == effects.OnChance || tables == nil {
 		s.listUnreplayable(replay.RiskOf(on))
 	}
 }

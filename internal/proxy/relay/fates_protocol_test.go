@@ -36,7 +36,7 @@ var protocolFates = []fated{
 	{summedUp, "attempt: flags delta blind opaque", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
-	{safelyLost, "txn: values caughtUp hadError answeredTo listed firstJudged ran", "they serve a replay"},
+	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged ran", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt: exposure sending
 		passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen snapshotTaken borrower
 		unreported toRevise rewritten shift; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:

@@ -97,7 +97,7 @@ func (r *Relay) askFrontier() time.Duration {
 	r.frontier.ReadersWait(readers, len(r.stale) > 0 || r.frontier.Moving() && r.awaitsSafe() || r.awaitsVisible())
 	polling := r.sched.Count(pool.Unconfirmed) > 0
 	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.Len() > 0 // for a standby to be listed again
-	polling = polling || r.replaying && (r.yielding || len(r.replays) > 0) || r.seals.Awaited()
+	polling = polling || r.replays.Polls() || r.seals.Awaited()
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0, r.unsafeFrom.open || r.writesAwait != 0)
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
 		if !r.frontier.Awaited(polling) {
@@ -106,7 +106,7 @@ func (r *Relay) askFrontier() time.Duration {
 		r.frontier.Sent(r.now)
 		request := control.FrontierRequest{
 			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
-			Waiting: r.yielding, NeedsFlush: r.seals.Awaited(),
+			NeedsFlush: r.seals.Awaited(),
 		}
 		r.tellOfReplays(&request)
 		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)

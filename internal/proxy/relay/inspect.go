@@ -167,8 +167,8 @@ func (r *Relay) Snapshot() Snapshot {
 	for _, b := range r.backends {
 		snap.Backends = append(snap.Backends, BackendInfo{b.id, b.class.User, backendStates[b.State], r.now - b.Since, len(b.users), len(b.statements)})
 	}
-	for key, n := range r.forecast.barred {
-		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.database, key.shape, key.reason, n})
+	for key, n := range r.forecast.Counts() {
+		snap.Unreplayable = append(snap.Unreplayable, Unreplayable{key.Database, key.Statement, key.Reason, n})
 	}
 	return snap
 }

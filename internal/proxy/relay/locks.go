@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"slices"
-
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -12,12 +12,8 @@ import (
 
 // turns is the relay's part in letting replays go first.
 type turns struct {
-	replays   []*Session // that are doubted or regaining
-	claims    []*lockClaim
-	tables    replayTables
-	replaying bool // the frontier said so when it was last acted on
-	behind    int  // steps that replays had yet to take, at the last request for the frontier
-	yielding  bool // a client waits for the replays to be over
+	replays replayqueue.Queue[*Session]
+	claims  []*lockClaim
 }
 
 // gotWriteSettings takes their hash.
@@ -43,10 +39,14 @@ func (w *work) noteReplyTo(e *expect) {
 	w.tenure.Replied(e.fx, !w.stale && !w.distrust, w.flags, w.read)
 }
 
-// noteLocksShown follows output that a client has been given for the first time.
+// noteLocksShown follows output that a client has been given for the first time. What a failover would cost it then goes into the forecast.
 func (s *Session) noteLocksShown() {
 	w := s.w
-	s.foreseeLoss()
+	if w.executed && !w.listing.Listed() && s.hub == nil {
+		if lost := s.lostHoldings(false); lost != nil && (s.pin&^session.AdvisoryLocks != 0 || w.opaque) { // those locks are taken again
+			s.r.forecast.Count(&w.listing, s.class.Database, w.query, lost.Message)
+		}
+	}
 	w.tenure.Shown(&w.basis, s.r.view.Epoch, w.status == wire.Failed && w.out.Len() == 0, &w.delta)
 }
 
@@ -55,8 +55,7 @@ func (s *Session) doubtLocks() {
 	if w := s.w; w.basis.Doubt(w.asRun()) {
 		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.tenure.Lost(errorLost, &w.delta)
-		s.r.replays = append(s.r.replays, s)
-		s.r.tables.noteFirstRun(s)
+		s.r.replays.Add(s, s.firstRun())
 	}
 }
 
@@ -77,68 +76,41 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return false
 	case !w.block && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
 		return false
-	case w.clock.Began() != 0 && !r.yielding:
-		r.yielding = true
+	case w.clock.Began() != 0 && r.replays.Yield():
 		r.frontier.Ticket()
 	}
 	return true
 }
 
-// tellOfReplays completes a request for the frontier. A replay gains as it has its verdict, gets a backend, and catches up, and a claim with each stage.
+// tellOfReplays completes a request for the frontier. A claim gains with each stage.
 func (r *Relay) tellOfReplays(request *control.FrontierRequest) {
-	behind, caughtUp := r.claimsBehind(), false
-	for _, s := range r.replays {
-		switch {
-		case !s.awaitsLocks():
-		case s.w.caughtUp != 0:
-			caughtUp = true
-		case s.w.basis.Locks() == replay.Doubted:
-			behind += 3
-		case s.backend == nil:
-			behind += 2
-		default:
-			behind++
-		}
-	}
-	request.Replaying, request.Gaining, request.ProvesNothing = behind > 0, behind < r.behind, !caughtUp
-	r.behind = behind
+	r.replays.Tell(request, r.claimsBehind(), (*Session).asReplay)
 }
 
-func (s *Session) awaitsLocks() bool {
-	return s.w != nil && (s.w.basis.Locks() == replay.Doubted || s.w.basis.Locks() == replay.Regaining)
+func (s *Session) asReplay() replayqueue.Standing {
+	w, db := s.w, s.class.db
+	if w == nil {
+		return replayqueue.Standing{}
+	}
+	return replayqueue.Standing{Locks: w.basis.Locks(), LockEpoch: w.basis.LockEpoch(), CaughtUp: w.caughtUp, HasBackend: s.backend != nil, Database: db.name, Catalog: db.analyzer}
 }
 
 // tendReplays settles the replays that the latest frontier shows to be in time, or too late.
 func (r *Relay) tendReplays() {
-	f := &r.frontier.Latest
-	if r.tendClaims(); len(r.replays) > 0 {
-		for _, s := range snapshot(r.replays) {
-			if s.awaitsLocks() && f.Epoch > s.w.basis.LockEpoch() {
-				s.settleReplay()
-			}
-		}
-		if r.replays = slices.DeleteFunc(r.replays, func(s *Session) bool { return !s.awaitsLocks() }); len(r.replays) == 0 {
-			r.tables.firstRuns = nil
-			r.frontier.Ticket() // the fleet waits to hear it
-		}
-	}
-	if r.replaying && !f.Replaying && r.serving() {
-		r.yielding = false
+	r.tendClaims()
+	r.replays.Settle(&r.frontier, (*Session).asReplay, (*Session).settleReplay)
+	if r.replays.Follow(r.frontier.Latest.Replaying, r.serving()) {
 		r.resume()
 	}
-	r.replaying = f.Replaying
 }
 
-func (s *Session) settleReplay() {
-	w, frontier := s.w, &s.r.frontier
-	_, answered := frontier.FreshAt(w.caughtUp)
-	switch follows := frontier.Latest.Follows == w.basis.LockEpoch(); {
-	case follows && w.caughtUp != 0 && answered:
-		w.basis.Regained(frontier.Latest.Epoch)
+func (s *Session) settleReplay(inTime bool) {
+	switch w := s.w; {
+	case inTime:
+		w.basis.Regained(s.r.frontier.Latest.Epoch)
 		if w.caughtUp = 0; w.wait == forPrimary {
 			s.wake()
 		}
-	case follows && frontier.Latest.Replaying:
 	case w.wait == forVerdict:
 		w.basis.TooLate() // it may yet turn out to have committed
 	default:

@@ -32,7 +32,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
-	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/proxy/relay/fence"
+	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
@@ -163,8 +164,7 @@ type Relay struct {
 	stale      []waiter // for a replica to catch up
 	unsafe     []heldReply
 	unsafeFrom sources
-	unfenced   ring.Queue[unfenced]
-	strays     []*stray
+	fences     fence.List[*class]
 	notifying  []*Backend // those that hold notifications
 
 	laggedAt     control.LSN // a position that no replica reached in time
@@ -208,7 +208,7 @@ type Relay struct {
 
 	counters Counters
 	traffic  control.Traffic
-	forecast forecast
+	forecast forecast.Forecast
 	timeline timeline
 }
 
@@ -225,7 +225,6 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		controls:  map[string]*session.Statement{},
 		variants:  map[ownVariant]*session.Statement{},
 		paused:    map[string]bool{},
-		forecast:  forecast{written: map[watchedChange]*lastWrites{}},
 		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
 	r.applyQuotas()
@@ -270,7 +269,7 @@ func (r *Relay) enterEpoch() {
 	r.forgetGenerations()
 	r.changeOver()
 	r.seals.NewEpoch()
-	r.yielding, r.tables.kept = false, nil
+	r.replays.NewEpoch()
 }
 
 // snapshot copies a list that the caller's loop will change.

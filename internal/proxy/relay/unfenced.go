@@ -1,25 +1,13 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
-
-// If the path to the primary's server breaks, the server keeps a backend's locks until its own keepalives fail.
-// The agent sees no reason to end it, since it still hears the proxy. So the proxy asks it to.
-
-// fenceDelay is how long a server gets to close a connection, and an epoch to end, before that is asked.
-const fenceDelay = time.Second
-
-// unfenced is a backend whose connection has ended, and which may live on with locks.
-type unfenced struct {
-	id  control.Backend
-	due time.Duration
-}
 
 // parting is what a backend was like when the relay hung up on it.
 type parting struct {
@@ -35,21 +23,41 @@ func (b *Backend) mayHoldLocks() bool {
 func (b *Backend) noteUnfenced() {
 	r, broken := b.r, b.mayHoldLocks()
 	if b.State >= pool.Closing {
-		broken = b.parting.locked && r.now-b.parting.at > fenceDelay
+		broken = b.parting.locked && r.now-b.parting.at > fence.Delay
 	}
 	if broken && !b.replica && b.id.PID != 0 {
-		*r.unfenced.Push() = unfenced{b.id, r.now + fenceDelay}
+		r.fences.Left(b.id, r.now)
 	}
 }
 
-// fenceLeftovers is part of the sweep. A verdict ends the backend, unless that is committing.
+// Terminator is a World that can reach a server whose agent is away.
+type Terminator interface {
+	// Terminate ends some of a role's backends on one node, and tells which still live a moment later.
+	Terminate(who Identity, backends []control.Backend, done func(alive []uint32, err error))
+}
+
+// fenceLeftovers is part of the sweep.
 func (r *Relay) fenceLeftovers() {
-	r.terminateStrays()
-	r.fenceStrays()
-	for r.serving() && r.unfenced.Len() > 0 && r.unfenced.Front().due <= r.now {
-		if left := r.unfenced.Pop(); left.id.Node == r.view.Primary { // of whatever epoch
-			r.world.Resolve(control.Doubt{Backend: left.id}, r.cfg.Hold, func(control.Verdict, error) {})
+	if world, able := r.world.(Terminator); able {
+		if t := r.fences.Terminate(r.now); t != nil {
+			world.Terminate(t.Role.Identity, t.Backends, func(alive []uint32, err error) {
+				r.now = r.world.Now()
+				t.Done(alive, err, r.now+r.longWait()/4, r.log)
+			})
 		}
+	}
+	if !r.serving() {
+		return
+	}
+	for s := range r.fences.Overdue() {
+		r.world.Resolve(control.Doubt{Backend: s.Backend()}, r.longWait(), func(_ control.Verdict, err error) {
+			r.now = r.world.Now()
+			r.fences.AskedAgain(s, err == nil, r.now)
+			r.openGate()
+		})
+	}
+	for id := range r.fences.Due(r.now, r.view.Primary) {
+		r.world.Resolve(control.Doubt{Backend: id}, r.cfg.Hold, func(control.Verdict, error) {})
 	}
 }
 
@@ -59,55 +67,21 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 	if doubt.Token != "" {
 		r.counters.InDoubt++
 	}
-	lost := &stray{id: doubt.Backend, class: s.class, terminateAt: s.w.clock.Due() - r.longWait()}
+	var lost *fence.Stray[*class]
 	if mayCommit {
-		r.strays = append(r.strays, lost)
+		lost = r.fences.Strayed(doubt.Backend, s.class, s.w.clock.Due()-r.longWait())
 	}
 	r.world.Resolve(doubt, s.w.clock.Due()-r.now, func(v control.Verdict, err error) {
 		if r.now = r.world.Now(); doubt.Token != "" {
 			r.logVerdict(doubt, v, err, r.now-asked)
 		}
-		if lost.overdue = err != nil; err == nil {
-			r.forgetStray(lost)
+		if mayCommit {
+			r.fences.Asked(lost, err == nil)
 		}
 		done(v, err)
 	})
 }
 
-// stray is a lost backend that may yet commit.
-type stray struct {
-	id    control.Backend
-	class *class
-	// overdue says that no agent could be asked in time, so its client has had 08007. That client
-	// is to look whether it committed, so the backend is fenced before its database is served again.
-	overdue bool
-	asked   bool // since then
-
-	terminateAt               time.Duration // see terminateStrays
-	terminating, gone, logged bool
-}
-
-func (r *Relay) forgetStray(s *stray) {
-	r.strays = slices.DeleteFunc(r.strays, func(other *stray) bool { return other == s })
-}
-
 func (r *Relay) awaitsFence(db *database) bool {
-	return slices.ContainsFunc(r.strays, func(s *stray) bool { return s.overdue && s.class.db == db && s.id.Node == r.view.Primary })
-}
-
-// fenceStrays keeps nobody waiting for long. One that takes longer to end becomes a leftover.
-func (r *Relay) fenceStrays() {
-	for _, s := range r.strays {
-		if !s.overdue || s.asked || !r.serving() {
-			continue
-		}
-		s.asked = true
-		r.world.Resolve(control.Doubt{Backend: s.id}, r.longWait(), func(_ control.Verdict, err error) {
-			if r.now = r.world.Now(); err != nil {
-				*r.unfenced.Push() = unfenced{s.id, r.now}
-			}
-			r.forgetStray(s)
-			r.openGate()
-		})
-	}
+	return r.fences.HoldsUp(r.view.Primary, func(c *class) bool { return c.db == db })
 }

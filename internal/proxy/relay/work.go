@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
@@ -101,7 +102,7 @@ type txn struct {
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int
-	listed   bool // it has been counted as unreplayable
+	listing  forecast.Listing
 
 	firstJudged effects.Version // of the catalog
 
@@ -139,8 +140,8 @@ type attempt struct {
 	made         made
 	displacement displacement
 	tenure       tenure.Tenure
-	resting
-	draws seal.Draws
+	resting      forecast.Resting
+	draws        seal.Draws
 	introspection
 	lending
 	restoration

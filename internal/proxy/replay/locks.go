@@ -14,6 +14,9 @@ const (
 	Forfeit
 )
 
+// Awaited reports whether the locks are gone with a backend, and may yet be got back.
+func (s LockState) Awaited() bool { return s == Doubted || s == Regaining }
+
 // Locks returns that state.
 func (b *Basis) Locks() LockState { return b.locks }
 
