@@ -183,7 +183,7 @@ func (s *Session) addLockStep(step *lockStep) {
 		s.locks = &lockHolder{}
 	}
 	if step.takes {
-		s.r.noteLockInUse()
+		s.r.usage.LockInUse(s.r.now)
 	}
 	w, h := s.w, s.locks
 	if len(h.steps) == mostLockSteps {

@@ -6,6 +6,8 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/proxy/relay/rounds"
+	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -31,8 +33,8 @@ type Backend struct {
 	probes        probes
 	checks        schemaChecks
 	notifications ring.Queue[heldNotification]
-	withheld      withheld
-	warmth        warmth
+	withheld      rounds.Withheld
+	warmth        warm.Warmth
 	parting       parting
 	life          lifeSigns
 
@@ -183,7 +185,7 @@ func (b *Backend) wakeBlocked() {
 
 // Closed says that the connection has ended.
 func (b *Backend) Closed() {
-	if b.withheld.closed = true; len(b.withheld.pieces) > 0 {
+	if b.withheld.Close() {
 		return
 	}
 	b.r.now = b.r.world.Now()
@@ -415,7 +417,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 			s.passedBarrier()
 		}
 	} else if e.reads == exchange.SampleEnded {
-		b.sampleEnded()
+		b.warmth.Ended(b.status)
 	} else if e.reads == exchange.SignOfLife {
 		b.answeredPing(e.sent)
 	} else if e.reads == exchange.TransactionOver && b.status != wire.Idle && len(b.users) > 0 {

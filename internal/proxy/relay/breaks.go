@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"time"
-
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/replay"
 )
@@ -15,14 +13,4 @@ func (b *Backend) noteBreak() {
 	if s := b.served(); s != nil && s.w != nil && s.w.executed && s.w.clock.Began() != 0 && !s.w.journal.Verifying() && !s.onlyAwaitsLock() {
 		s.w.basis.Broke(replay.Break{Request: s.w.clock.Began(), Node: b.id.Node, At: b.r.now})
 	}
-}
-
-// agentLostAt returns when a connection to a voter's agent last ended, or zero.
-func (r *Relay) agentLostAt(node string) time.Duration {
-	for _, v := range r.rounds.voters {
-		if v.node.Name == node {
-			return v.lostAt
-		}
-	}
-	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -49,7 +50,7 @@ type class struct {
 	askingForRoom   bool
 
 	names           nameUse
-	samples         samples
+	samples         warm.Samples
 	logins          classLogins
 	private         *session.Settings        // the startup packet of its one session, if it is a private class
 	startup         session.Settings         // what its backends get of its sessions' startup packets

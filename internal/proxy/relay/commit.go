@@ -129,7 +129,7 @@ func (s *Session) mark() {
 	}
 	s.endNotifications()
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
-	if (!async || r.logFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
+	if (!async || r.frontier.LogFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
 		if !late || !w.triggersMaySet {
 			s.readSettings(exchange.Closing)
 		}

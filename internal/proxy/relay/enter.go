@@ -63,7 +63,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts, bind) {
 		return false
 	}
-	if s.askRound(); !w.journal.Verifying() {
+	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.lone && r.frontier.Latest.Hold); !w.journal.Verifying() {
 		w.clock.EndWait()
 	}
 	if !w.started {
@@ -102,7 +102,7 @@ func (s *Session) checkRoom() step {
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && !s.awaitsNextPulse() || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.block || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
 		return true
 	}
 	s.waitAtGate()

@@ -243,7 +243,7 @@ func TestALongerQueueAsksForMoreOfTheBudget(t *testing.T) {
 		writers := w.newCrowd("u", insertRow, clients)
 		writers.perTurn = float64(clients)
 		w.play(100*time.Millisecond, writers)
-		return w.relay.usage.last.Wanted
+		return w.relay.usage.Last().Wanted
 	}
 	if few, many := wanted(200), wanted(600); many < few*3/2 {
 		t.Errorf("it wants %d for 200 clients and %d for 600", few, many)

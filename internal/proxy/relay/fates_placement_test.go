@@ -1,7 +1,7 @@
 package relay
 
 var placementFates = []fated{
-	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried; Client: preamble; quarantine: hold; arrivals: latest; waits: waited earlier; placing: needs", ""},
+	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried; Client: preamble; quarantine: hold vouch; arrivals: latest; waits: waited earlier; placing: needs", ""},
 	{summedUp, "seen: upTo reign", "seen primary"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
 	{summedUp, "Client: heldAt; arrivals: earlier request behind since until; batch: at size", "waitingSince backlog"},
@@ -12,6 +12,6 @@ var placementFates = []fated{
 	{derived, `placing: likesFresh opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted; queuing: request alias servedFor; train:
 		joinable; routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
-	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; Hold: heldAt lastHold holdFor waitedBefore; quarantine: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
+	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, "blockReads: locked over changes ranAt decided delegate", "they steer a run that is over"},
 }

@@ -4,78 +4,45 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/feed"
+	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/shared/control"
 )
 
-const (
-	feedRetry   = 10 * time.Millisecond
-	feedSilence = time.Second // after which the connection is replaced
+type (
+	// Feed is the connection on which the primary's agent publishes the frontier.
+	Feed = feed.Conn
+	// Voter is the connection to one voter's agent.
+	Voter = rounds.Voter
 )
 
-// Feed is the connection on which the primary's agent publishes the frontier.
-type Feed struct {
-	r      *Relay
-	link   Link
-	in     []byte
-	answer control.Frontier
-	heard  time.Duration
+// agents is the host of those connections.
+type agents struct{ r *Relay }
+
+func (a agents) Now() time.Duration               { return a.r.world.Now() }
+func (a agents) DialFrontier(f *Feed)             { a.r.world.DialFrontier(f, a.r.view) }
+func (a agents) DialVoter(to *Voter, node string) { a.r.world.DialVoter(to, a.r.view, node) }
+func (a agents) Dropped()                         { a.r.frontier.Disconnected() }
+func (a agents) Confirmed()                       { a.r.releaseConfirmed() }
+
+func (a agents) Arrived() time.Duration {
+	a.r.now = a.r.world.Now()
+	return a.r.now
 }
 
-// Connected hands the feed its connection.
-func (f *Feed) Connected(link Link) {
-	if f.r.feed != f {
-		link.Abort()
-		return
-	}
-	f.link, f.heard = link, f.r.world.Now()
-}
-
-// Receive takes input.
-func (f *Feed) Receive(p []byte) {
-	r := f.r
-	r.now = r.world.Now()
-	f.in, f.heard = append(f.in, p...), r.now
-	for r.feed == f {
-		n, err := control.ParseFrontier(f.in, &f.answer)
-		if err != nil {
-			r.log.Warn("bad frontier", "error", err)
-			r.dropFeed()
+func (a agents) Answered(answer *control.Frontier) {
+	r := a.r
+	wasServing, catalog, demand := r.serving(), r.frontier.Latest.Catalog, r.frontier.Latest.Demand
+	leaseEnd := r.frontier.Heard() + r.frontier.Latest.Lease
+	if r.reaches.LeaveOut(answer); r.frontier.Answer(r.now, answer, r.view.Epoch) {
+		if answer.Catalog != catalog {
+			r.catalogMoved(catalog, leaseEnd)
 		}
-		if n == 0 {
-			return
+		if answer.Demand != 0 && answer.Demand != demand {
+			r.frontier.Ticket() // a statement waits for the agent to hear it quoted
 		}
-		f.in = f.in[:copy(f.in, f.in[n:])]
-		wasServing, catalog, demand := r.serving(), r.frontier.Latest.Catalog, r.frontier.Latest.Demand
-		leaseEnd := r.frontier.Heard() + r.frontier.Latest.Lease
-		if r.reaches.leaveOut(&f.answer); r.frontier.Answer(r.now, &f.answer, r.view.Epoch) {
-			if f.answer.Catalog != catalog {
-				r.catalogMoved(catalog, leaseEnd)
-			}
-			if f.answer.Demand != 0 && f.answer.Demand != demand {
-				r.frontier.Ticket() // a statement waits for the agent to hear it quoted
-			}
-			r.frontierMoved(!wasServing)
-		}
+		r.frontierMoved(!wasServing)
 	}
-}
-
-// Drained does nothing: requests are tiny and few.
-func (f *Feed) Drained() {}
-
-// Closed says that the connection has ended, or could not be made.
-func (f *Feed) Closed() {
-	if f.r.feed == f {
-		f.r.dropFeed()
-		f.r.redial = f.r.world.Now() + feedRetry
-	}
-}
-
-func (r *Relay) dropFeed() {
-	if r.feed != nil && r.feed.link != nil {
-		r.feed.link.Abort()
-	}
-	r.feed, r.redial = nil, 0
-	r.frontier.Disconnected()
 }
 
 // AskFrontier has the relay fetch the frontier now.
@@ -83,22 +50,15 @@ func (r *Relay) AskFrontier() { r.frontier.Ticket() }
 
 // askFrontier sends a request if one is due, and returns the time to the next.
 func (r *Relay) askFrontier() time.Duration {
-	if f := r.feed; f != nil && f.link != nil && r.now-f.heard > feedSilence {
-		r.dropFeed()
-	}
-	if r.feed == nil && r.view.Epoch != 0 && r.now >= r.redial {
-		r.feed = &Feed{r: r}
-		r.world.DialFrontier(r.feed, r.view)
-	}
-	if r.feed == nil || r.feed.link == nil {
-		return feedRetry
+	if !r.feed.Tend(r.now, r.view.Epoch != 0) {
+		return feed.Retry
 	}
 	readers := len(r.stale) + len(r.unsafe) + len(r.visibility.waiters)
 	r.frontier.ReadersWait(readers, len(r.stale) > 0 || r.frontier.Moving() && r.awaitsSafe() || r.awaitsVisible())
 	polling := r.sched.Count(pool.Unconfirmed) > 0
 	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.Len() > 0 // for a standby to be listed again
 	polling = polling || r.replays.Polls() || r.seals.Awaited()
-	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.writesAwait != 0, r.unsafeFrom.open || r.writesAwait != 0)
+	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.logLag.StopsWrites(), r.unsafeFrom.open || r.logLag.StopsWrites())
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
 		if !r.frontier.Awaited(polling) {
 			r.counters.Heartbeats++
@@ -109,8 +69,7 @@ func (r *Relay) askFrontier() time.Duration {
 			NeedsFlush: r.seals.Awaited(),
 		}
 		r.tellOfReplays(&request)
-		r.scratch = control.AppendFrontierRequest(r.scratch[:0], request)
-		r.feed.link.Write(r.scratch)
+		r.feed.Send(request)
 		r.counters.FrontierRequests++
 	}
 	return r.frontier.Due(r.now, polling)
@@ -118,8 +77,8 @@ func (r *Relay) askFrontier() time.Duration {
 
 // frontierMoved acts on a new answer.
 func (r *Relay) frontierMoved(resumed bool) {
-	r.noteLogLag()
-	r.timeline.noteAnswer(r.now, r.frontier.Latest.Replaying)
+	r.logLag.Follow(&r.frontier, r.now)
+	r.timeline.NoteAnswer(r.now, r.frontier.Latest.Replaying)
 	r.boundGaps()
 	r.tendReplays()
 	r.tendSeals()

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/route"
-	"holdfast/internal/shared/control"
 )
 
 // A replica shows a commit as soon as it has it, and so does the primary while the frontier says
@@ -15,10 +15,9 @@ import (
 
 // quarantine is an attempt's wait for such a proof.
 type quarantine struct {
-	hold      deadline.Hold
-	vouchedBy control.Round // the one that was asked for with its latest request
-	owesRound bool          // none was; see askRound
-	released  *Backend      // on which it finished, if it has
+	hold     deadline.Hold
+	vouch    rounds.Vouch
+	released *Backend // on which it finished, if it has
 }
 
 // heard notes that output for the client has come from the session's backend.
@@ -27,7 +26,7 @@ func (s *Session) heard() {
 	if w.hold.Heard(); !w.replica {
 		s.sawPrimary()
 	}
-	if w.replica || w.owesRound || frontier.Holds(s.r.now) {
+	if w.replica || w.vouch.Owed() || frontier.Holds(s.r.now) {
 		w.out.Doubt(frontier.LazyTicket())
 	}
 }
@@ -66,7 +65,7 @@ func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket 
 // askProof has releaseProven called once all that the session has heard by now may be proven.
 func (s *Session) askProof() {
 	r, w := s.r, s.w
-	if s.askOwedRound(); !w.hold.Waiting() {
+	if w.vouch.AskOwed(&r.rounds, &w.commit); !w.hold.Waiting() {
 		if w.hold.Begin(s.timing()); !w.replica {
 			r.counters.Held++
 		}
@@ -99,7 +98,7 @@ func (r *Relay) releaseSafe() {
 // releaseProven lets the session go on if its claim is proven.
 func (s *Session) releaseProven() {
 	w, b := s.w, s.backend
-	if w.replica && !s.checkFresh() || w.draws.Holds(&s.r.seals) || s.awaitsRound() {
+	if w.replica && !s.checkFresh() || w.draws.Holds(&s.r.seals) || w.vouch.Awaits(&s.r.rounds, &s.r.frontier, w.out.Claim) {
 		return
 	}
 	shown, proven := w.out.Prove(&s.r.frontier)

@@ -118,7 +118,7 @@ func (r *Relay) Quit() {
 		b.retire()
 	}
 	r.view = control.View{}
-	r.dropFeed()
+	r.feed.Drop()
 }
 
 // Serving reports whether the relay knows a primary whose lease is live.

@@ -120,7 +120,7 @@ func pidsOf(backends []*pool.Backend) []uint32 {
 func (r *Relay) schedule() {
 	r.sched.Begin(pool.Facts{
 		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(), Near: r.zone.Replicas,
-		Share: r.view.Share, Serving: r.serving(), LogLags: r.writesAwait != 0,
+		Share: r.view.Share, Serving: r.serving(), LogLags: r.logLag.StopsWrites(),
 		StackDepth: r.cfg.StackDepth, ReplicaWait: r.cfg.ReplicaWait, QueueTimeout: r.cfg.QueueTimeout,
 	})
 	for d := r.sched.Next(); d != nil; d = r.sched.Next() {

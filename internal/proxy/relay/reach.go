@@ -1,15 +1,9 @@
 package relay
 
 import (
-	"slices"
-
 	"holdfast/internal/proxy/pool"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 )
-
-// reaches has the route.Reach of each standby.
-type reaches map[string]*route.Reach
 
 // tendReach is part of the sweep.
 func (r *Relay) tendReach() {
@@ -24,24 +18,14 @@ func (r *Relay) tendReach() {
 				heard, b.heard = heard || b.heard, false
 			}
 		}
-		if r.reachOf(node.Name).Tend(r.now, awaited, heard) {
+		if r.reaches.Of(node.Name).Tend(r.now, awaited, heard) {
 			r.probeReach(node)
 		}
 	}
 }
 
-func (r *Relay) reachOf(node string) *route.Reach {
-	if r.reaches == nil {
-		r.reaches = reaches{}
-	}
-	if r.reaches[node] == nil {
-		r.reaches[node] = &route.Reach{}
-	}
-	return r.reaches[node]
-}
-
 func (r *Relay) probeReach(node control.Node) {
-	reach, lapses := r.reachOf(node.Name), r.frontier.Lapses()
+	reach, lapses := r.reaches.Of(node.Name), r.frontier.Lapses()
 	r.world.Reach(node, func(reached bool) {
 		r.now = r.world.Now()
 		was := reach.Out()
@@ -52,9 +36,4 @@ func (r *Relay) probeReach(node control.Node) {
 			r.log.Info("a replica can be reached again", "node", node.Name)
 		}
 	})
-}
-
-// leaveOut takes the replicas that cannot be reached from an answer of the primary's, as if that did not list them.
-func (rs reaches) leaveOut(answer *control.Frontier) {
-	answer.Replicas = slices.DeleteFunc(answer.Replicas, func(replica control.Replica) bool { return rs[replica.Name].Out() })
 }

@@ -235,7 +235,7 @@ func (s *Session) decide(killed *wire.Error) {
 		return
 	}
 	c.GiveUp()
-	w.basis.Blame(s.r.agentLostAt)
+	w.basis.Blame(s.r.rounds.LostAt)
 	lost := cmp.Or(killed, s.lostState())
 	action, failure := findings{
 		replyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(),

@@ -32,9 +32,13 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
+	"holdfast/internal/proxy/relay/switchover"
+	"holdfast/internal/proxy/relay/timeline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -138,10 +142,9 @@ type Relay struct {
 
 	view     control.View
 	frontier route.Frontier
-	feed     *Feed
-	redial   time.Duration // when the feed may be dialled again
-	rounds   rounds
-	reaches  reaches
+	feed     feed.Feed
+	rounds   rounds.Voters
+	reaches  route.Reaches
 
 	sessions  map[control.CancelKey]*Session
 	classes   map[classKey]*class
@@ -189,7 +192,7 @@ type Relay struct {
 
 	paused       map[string]bool // by database; "" is all of them
 	pausesBarred bool
-	switchover   switchover
+	switchover   switchover.Drain
 	closing      bool   // a drain has begun
 	drainBelow   uint64 // sessions end as they become idle; see DrainShare
 	journals     replay.Ledger
@@ -209,7 +212,7 @@ type Relay struct {
 	counters Counters
 	traffic  control.Traffic
 	forecast forecast.Forecast
-	timeline timeline
+	timeline timeline.Failover
 }
 
 // New returns a relay that serves nobody until it has a view.
@@ -227,6 +230,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		paused:    map[string]bool{},
 		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
+	r.feed = feed.New(agents{r}, log)
 	r.applyQuotas()
 	return r
 }
@@ -248,11 +252,12 @@ func (r *Relay) SetView(v control.View) {
 		r.leaveCluster()
 	}
 	newEpoch := otherCluster || v.Epoch != r.view.Epoch
-	r.view, r.usage.at = v, -reportEvery
+	r.view = v
+	r.usage.NewView()
 	if newEpoch {
 		r.enterEpoch()
 	}
-	r.setVoters()
+	r.rounds.Follow(agents{r}, &r.view)
 	r.claimPIDs()
 	r.openGate()
 }
@@ -261,11 +266,11 @@ func (r *Relay) SetView(v control.View) {
 func (r *Relay) enterEpoch() {
 	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
 	r.counters.Epochs++
-	r.beginTimeline()
+	r.timeline.NewEpoch(r.now, r.frontier.Heard(), r.counters.Replays)
 	r.frontier.NewEpoch()
 	r.visibleInNewEpoch()
 	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
-	r.dropFeed()
+	r.feed.Drop()
 	r.forgetGenerations()
 	r.changeOver()
 	r.seals.NewEpoch()
@@ -301,7 +306,7 @@ func (r *Relay) Turn() time.Duration {
 		r.starvation.Note(elapsed, sweepEvery, r.now)
 		r.sweep(elapsed)
 	}
-	if len(r.rounds.withholding) > 0 {
+	if len(r.withholding) > 0 {
 		r.releaseConfirmed() // the lease may have run out, or the backend been given up
 	}
 	r.endExposures()
@@ -348,7 +353,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 		r.openGate()
 	}
 	r.tendTimeline()
-	r.tendVoters()
+	r.rounds.Tend(r.now)
 	r.tendReach()
 	r.fenceLeftovers()
 	r.pingHolders()

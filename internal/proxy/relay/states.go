@@ -10,6 +10,8 @@ import (
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/ring"
+	"holdfast/internal/proxy/relay/usage"
+	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -147,19 +149,19 @@ func (b *Backend) DialFailed(err error) {
 
 // pools is the relay's side of its backends.
 type pools struct {
-	sched     pool.Scheduler
-	backends  []*Backend         // all that count against the share
-	stacks    []*Backend         // that have had several users
-	diverted  ring.Queue[waiter] // reads that wait for the primary, and could use a replica
-	readUnset []string           // custom settings that sessions have read without making them
-	lingering []lingering
+	sched       pool.Scheduler
+	backends    []*Backend         // all that count against the share
+	withholding []*Backend         // whose input waits for a round
+	stacks      []*Backend         // that have had several users
+	diverted    ring.Queue[waiter] // reads that wait for the primary, and could use a replica
+	readUnset   []string           // custom settings that sessions have read without making them
+	lingering   []lingering
 
-	pinned        int
-	writesAwait   control.LSN   // to be safe, before more of them start; zero if they may
-	writesResumed time.Duration // when they last could again
-	usage         usage
-	warmedAt      time.Duration
-	starvation    deadline.Starvation
+	pinned     int
+	logLag     route.LogLag
+	usage      usage.Reports
+	warmedAt   time.Duration
+	starvation deadline.Starvation
 }
 
 // lingering is a client connection that has been sent its last message.

@@ -56,7 +56,7 @@ func (s *Session) isLoneWrite() bool {
 // mayStackWrite reports whether the request may share a backend with other writes.
 func (s *Session) mayStackWrite() bool {
 	w := s.w
-	return w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.logFallsBehind()
+	return w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
 }
 
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.

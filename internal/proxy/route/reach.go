@@ -1,6 +1,11 @@
 package route
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"holdfast/internal/shared/control"
+)
 
 // The primary vouches for a replica that it can reach, and a proxy may be cut off from that one all the same. A silent
 // replica may only be running long reads, so the proxy asks its host for a connection, which takes no turn of the server's.
@@ -47,4 +52,23 @@ func (r *Reach) Probed(now time.Duration, reached, primaryHeard bool) {
 	if r.probeAt = now + nextProbe; r.out || !reached {
 		r.probeAt = now + probeWhileOut
 	}
+}
+
+// Reaches has the Reach of each standby.
+type Reaches map[string]*Reach
+
+// Of returns a node's.
+func (rs *Reaches) Of(node string) *Reach {
+	if *rs == nil {
+		*rs = Reaches{}
+	}
+	if (*rs)[node] == nil {
+		(*rs)[node] = &Reach{}
+	}
+	return (*rs)[node]
+}
+
+// LeaveOut takes the replicas that cannot be reached from an answer of the primary's, as if that did not list them.
+func (rs Reaches) LeaveOut(answer *control.Frontier) {
+	answer.Replicas = slices.DeleteFunc(answer.Replicas, func(replica control.Replica) bool { return rs[replica.Name].Out() })
 }

@@ -1,0 +1,46 @@
+// Package usage decides when a proxy tells the keeper of the budget how many backends it holds and wants.
+package usage
+
+import (
+	"time"
+
+	"holdfast/internal/shared/control"
+)
+
+const every = 10 * time.Millisecond
+
+// Reports is the state of that.
+type Reports struct {
+	last control.Usage
+	at   time.Duration
+	peak int // of what was wanted since
+
+	locksUntil time.Duration // for control.Usage.Locks, which should not change with each lock
+}
+
+// LockInUse says that a session has an advisory lock.
+func (u *Reports) LockInUse(now time.Duration) { u.locksUntil = now + time.Minute }
+
+// NewView makes a report due at once.
+func (u *Reports) NewView() { u.at = -every }
+
+// Last returns the latest that was sent.
+func (u *Reports) Last() control.Usage { return u.last }
+
+// Due takes each turn's numbers of backends, and reports whether to send one.
+func (u *Reports) Due(view *control.View, now time.Duration, wanted, held int) bool {
+	u.peak = max(u.peak, wanted)
+	urgent := view.Draining || (now < u.locksUntil) != u.last.Locks || u.peak > view.Share && u.peak > u.last.Wanted || held < u.last.Held
+	since := now - u.at
+	return since >= every || urgent && since >= time.Millisecond
+}
+
+// Begin returns the start of one, which the relay completes.
+func (u *Reports) Begin(view *control.View, now time.Duration, held int) control.Usage {
+	return control.Usage{Grant: view.Grant, Held: held, Wanted: u.peak, Locks: now < u.locksUntil, Backends: make([]control.Backend, 0, held)}
+}
+
+// Sent follows it.
+func (u *Reports) Sent(report control.Usage, now time.Duration) {
+	*u = Reports{last: report, at: now, locksUntil: u.locksUntil}
+}
