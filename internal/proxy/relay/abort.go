@@ -140,7 +140,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.end(e)
 		return
 	}
-	if s.setLocksAside(); s.owesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.countedOn() || w.lostOutOfSight(false) != nil) {
+	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
 		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
 	}
 	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
@@ -198,7 +198,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 // abandon leaves the backend, whatever is running on it.
 func (s *Session) abandon() {
 	w, b := s.w, s.backend
-	if s.dropLocks(); b == nil {
+	if s.locks.BackendGivenUp(s.pin != 0, s.backend != nil); b == nil {
 		s.setPin(0)
 		return
 	}

@@ -27,7 +27,7 @@ func (w *work) onlyResets() bool {
 // resetsInPlaceOf runs it, rather than refuse it for want of a server, and reports whether it has.
 func (s *Session) resetsInPlaceOf(e *wire.Error) bool {
 	w := s.w
-	if !lacksServer(e) || s.pin != 0 || s.locks != nil || s.doom != nil {
+	if !lacksServer(e) || s.pin != 0 || s.locks.Any() || s.doom != nil {
 		return false
 	}
 	s.dropCursors()

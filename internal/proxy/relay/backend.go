@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/warm"
@@ -36,7 +37,7 @@ type Backend struct {
 	withheld      rounds.Withheld
 	warmth        warm.Warmth
 	parting       parting
-	life          lifeSigns
+	life          lifesigns.Signs
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit
 	queue      ring.Queue[expect]
@@ -105,7 +106,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	r := b.r
 	r.now, b.link = r.world.Now(), link
 	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, isSnapshot(g.Isolation)
-	b.life.endToEnd, b.life.loopback = g.EndToEnd, g.Loopback
+	b.life.Connected(g.EndToEnd, g.Loopback)
 	for name, value := range g.Parameters {
 		b.report(name, value)
 	}
@@ -198,12 +199,10 @@ func (b *Backend) Closed() {
 
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
-	b.life.backlog += len(p)
-	if b.r.now, b.heard = b.r.world.Now(), true; b.life.awaited {
-		b.life.noteLateWords(p)
-	} else if !b.withhold(p) {
+	b.life.Received(p)
+	if b.r.now, b.heard = b.r.world.Now(), true; !b.life.Awaited() && !b.withhold(p) {
 		if b.read(p); b.queue.Len() == 0 {
-			b.life.backlog = 0
+			b.life.OwesNothing()
 		}
 	}
 }
@@ -318,10 +317,10 @@ func (b *Backend) message(msg []byte) {
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
-		b.life.noteLastWords(msg)
+		b.life.NoteLastWords(msg)
 		b.endedWith(wire.ParseError(msg))
 	case kind == wire.NoticeResponse:
-		if b.life.noteLastWords(msg); b.queue.Len() > 0 && b.queue.Front().s != nil {
+		if b.life.NoteLastWords(msg); b.queue.Len() > 0 && b.queue.Front().s != nil {
 			b.queue.Front().s.notice(b.queue.Front(), msg)
 		}
 	case b.queue.Len() == 0:
@@ -354,7 +353,7 @@ func (b *Backend) reply(msg []byte) {
 		}
 		s.reply(e, msg)
 	} else if e.reads == exchange.SignOfLife && kind == wire.DataRow {
-		b.life.gotNotifying(msg)
+		b.life.GotNotifying(msg)
 	} else if e.reads == exchange.ReplicaPosition && kind == wire.DataRow {
 		b.gotPosition(e.oid, msg)
 	} else if e.reads == exchange.StatementShape && (kind == wire.RowDescription || kind == wire.NoData) {

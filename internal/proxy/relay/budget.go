@@ -23,7 +23,7 @@ func (r *Relay) report() {
 		if b.id.PID != 0 {
 			report.Backends = append(report.Backends, b.id)
 		}
-		if len(b.users) == 1 && b.users[0].locks != nil {
+		if len(b.users) == 1 && b.users[0].locks.Any() {
 			r.usage.LockInUse(r.now)
 		}
 	}

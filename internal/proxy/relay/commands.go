@@ -31,7 +31,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	w, st := s.w, &stmts[0]
 	switch st.Kind {
 	case effects.Plain:
-		if s.locks != nil && st.Flags&effects.SessionLock != 0 {
+		if s.locks.Any() && st.Flags&effects.SessionLock != 0 {
 			return s.answersLockStatement(q, more)
 		}
 	case effects.Begin, effects.StartTransaction:

@@ -92,7 +92,7 @@ func (s *Session) mayCopyCursor(st *effects.Statement) bool {
 	r, w := s.r, s.w
 	digits, _ := s.settings.Get("extra_float_digits")
 	single := w.script.active && len(w.script.query.Statements) == 1 && w.commitsQuery() || !w.script.active && bytes.HasPrefix(w.unread(), syncMessage)
-	return single && !w.block && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && s.locks == nil && s.reported() == s.told &&
+	return single && !w.block && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && !s.locks.Any() && s.reported() == s.told &&
 		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.analyzer.Builtin() &&
 		len(s.cursors.all()) < mostCursors && r.cursors.bytes < r.cfg.MaxMemory/cursorsPart &&
 		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(digits)

@@ -60,7 +60,7 @@ func (b *Backend) mayMakeWay() bool {
 	}
 	s := b.users[0]
 	w := s.w
-	return s.isClients() && s.told != nil && !s.partlyDone && s.locks == nil && !endsWaits(w.first) &&
+	return s.isClients() && s.told != nil && !s.partlyDone && !s.locks.Any() && !endsWaits(w.first) &&
 		!w.seat.limited() && !w.seat.followed() && !w.cancelled() && !w.erred && s.mayBeTakenBack()
 }
 

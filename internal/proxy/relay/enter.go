@@ -34,7 +34,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.checkedBefore(stmts) || !s.judged(q, stmts) {
 		return false
 	}
-	if s.lacksLocks() || s.yieldsToReplays(stmts) {
+	if s.locks.Claim() != nil || s.yieldsToReplays(stmts) {
 		s.waitAtGate()
 		return false
 	}

@@ -19,8 +19,8 @@ func (r *Relay) changeOver() {
 	r.sched.NewEpoch(r.view.Primary)
 	for _, b := range snapshot(r.backends) {
 		if !b.carry() {
-			b.life.awaited = len(b.users) == 1 && b.users[0].locks != nil
-			if b.lose(nil); b.life.awaited && !slices.ContainsFunc(r.claims, func(c *lockClaim) bool { return c.from == b }) {
+			b.life.EpochOver(len(b.users) == 1 && b.users[0].locks.Any())
+			if b.lose(nil); b.life.Awaited() && !slices.ContainsFunc(r.claims, func(c *lockClaim) bool { return c.from == b }) {
 				b.abort()
 			}
 		}

@@ -218,14 +218,7 @@ func (s *Session) bind(msg []byte) {
 	w.portals.put(portalName, bound)
 }
 
-// parameters returns a reader at the count of a Bind's values.
-func parameters(bind []byte) wire.Reader {
-	body := wire.Body(bind)
-	body.String()
-	body.String()
-	body.Bytes(2 * body.Uint16())
-	return body
-}
+func parameters(bind []byte) wire.Reader { return exchange.Parameters(bind) }
 
 func (s *Session) describe(msg []byte) {
 	w, body := s.w, wire.Body(msg)
@@ -318,7 +311,7 @@ func (s *Session) execute(msg []byte) {
 		return
 	}
 	lock := s.lockStepOf(stmts, bound.bind)
-	if lock != nil && lock.calls != nil && bound.sent {
+	if lock != nil && lock.IsLockStatement() && bound.sent {
 		lock = nil // the first Execute has made its calls
 	}
 	if lock != nil && !s.mayRunLockStep(lock) {

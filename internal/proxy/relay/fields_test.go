@@ -48,9 +48,18 @@ func opened(v reflect.Value) reflect.Value {
 func fieldOf(s *Session, field string) reflect.Value {
 	owner, name, _ := strings.Cut(field, ".")
 	if owner == "Session" {
-		return opened(reflect.ValueOf(s).Elem().FieldByName(name))
+		field := reflect.ValueOf(s).Elem().FieldByName(name)
+		if isHandle(field.Type()) {
+			field = field.Field(0)
+		}
+		return opened(field)
 	}
 	return opened(reflect.ValueOf(s.w).Elem().FieldByName(name))
+}
+
+// isHandle reports whether a type is only a pointer that its package has hidden. It has one fate, as any pointer does.
+func isHandle(t reflect.Type) bool {
+	return t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous && t.Field(0).Type.Kind() == reflect.Pointer
 }
 
 func content(v reflect.Value) any {
@@ -72,7 +81,7 @@ func TestEveryFieldOfASessionHasAFate(t *testing.T) {
 			if met[name] = true; part == reflect.TypeFor[*work]() {
 				part = part.Elem()
 			}
-			hasParts := part.Kind() == reflect.Struct && strings.HasPrefix(part.PkgPath(), reflect.TypeFor[Session]().PkgPath())
+			hasParts := part.Kind() == reflect.Struct && strings.HasPrefix(part.PkgPath(), reflect.TypeFor[Session]().PkgPath()) && !isHandle(part)
 			if fate, has := all[name]; !has || hasParts != (fate == byItsParts) {
 				t.Errorf("say in its owner's table of fates what becomes of %s when a worker dies", name)
 			}

@@ -271,7 +271,7 @@ func (h *hub) broadcast(msg []byte) {
 		return
 	}
 	if b := h.session.backend; b != nil && h.sender.session == 0 {
-		b.life.newsAt = h.r.now
+		b.life.GotUnnamedNews(h.r.now)
 	}
 	c := h.channels[string(channelOf(msg))]
 	if c == nil {

@@ -144,10 +144,10 @@ func TestAHubsPositionWaitsForTheSignalsOfEarlierCommits(t *testing.T) {
 	hub.backend.class.db.analyzer = postgres // the built-in database is not pinged
 	hub.notify("a")
 	w.wait(time.Second)
-	w.want("its position before them", hub.backend.life.upTo, control.LSN(0))
+	w.want("its position before them", hub.backend.life.UpTo(), control.LSN(0))
 	w.signalsLate = nil
 	w.wait(time.Second)
-	w.want("afterwards", hub.backend.life.upTo, control.LSN(1))
+	w.want("afterwards", hub.backend.life.UpTo(), control.LSN(1))
 }
 
 func TestAHubCountsAgainstNoQuota(t *testing.T) {

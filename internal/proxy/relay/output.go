@@ -102,9 +102,7 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 		w.assumeLateDraw()
 		s.sealOutput()
 	}
-	if s.locks != nil {
-		s.locks.noteOffered(s.w.pending == 0)
-	}
+	s.locks.NoteOffered(s.w.pending == 0)
 	if k := s.cursors; k != nil {
 		k.offered = k.now
 	}
@@ -133,9 +131,8 @@ func (s *Session) give() bool {
 	if sent > 0 && s.serves == nil {
 		w.awaited.replied()
 		s.charge()
-		if s.noteLocksShown(); s.locks != nil {
-			s.locks.noteTold()
-		}
+		s.noteLocksShown()
+		s.locks.NoteTold()
 		if k := s.cursors; k != nil {
 			k.told = k.offered
 		}

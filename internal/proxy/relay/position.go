@@ -121,7 +121,7 @@ func (b *Backend) probeFailed(number uint32) {
 	}
 }
 
-func isTrue(value []byte) bool { return len(value) == 1 && value[0] != 0 }
+func isTrue(value []byte) bool { return exchange.IsTrue(value) }
 
 // asLSN reads a pg_lsn in binary. NULL gives zero.
 func asLSN(value []byte) control.LSN {

@@ -286,7 +286,7 @@ func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
 		return errHoldingLost(session.Unnamed)
 	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
 		return errHoldingLost(anyHoldings)
-	case s.locks.countedOn() && w.flags&effects.Opaque == 0, s.locks != nil && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
+	case s.locks.CountedOn() && w.flags&effects.Opaque == 0, s.locks.Any() && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
 		return errHoldingLost(session.AdvisoryLocks)
 	}
 	return s.w.lostOutOfSight(mayHaveCommitted)

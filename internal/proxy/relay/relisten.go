@@ -38,8 +38,8 @@ func (h *hub) noteGap(b *Backend) {
 		return
 	}
 	if h.gap == nil {
-		claim := b.claim(control.Claim{Listens: true, Heard: h.heard, TakesCopies: !h.midway, Key: new(r.cfg.AuthorKey)})
-		h.gap = &gap{doubt: control.Doubt{Backend: b.id, Claim: claim}, due: r.now + r.holdLimit(), greeted: h.session.greeted}
+		doubt := b.life.Doubt(b.id, r.frontier.ExposedAt, control.Claim{Listens: true, Heard: h.heard, TakesCopies: !h.midway, Key: new(r.cfg.AuthorKey)})
+		h.gap = &gap{doubt: doubt, due: r.now + r.holdLimit(), greeted: h.session.greeted}
 	}
 	h.gap.reopen, h.gap.failed = true, h.gap.failed || len(h.gap.queue) > 0
 	h.sender, h.heard, r.hubNews = sender{}, 0, true

@@ -31,7 +31,7 @@ func (s *Session) firstRun() (queries []*effects.Query) {
 // keepsToRows reports whether the analyses that the attempt relies on tell all that it locks.
 func (s *Session) keepsToRows() bool {
 	w := s.w
-	return w.flags&effects.BeyondRows == 0 && s.pin == 0 && s.locks == nil && !w.stale && !w.journal.Dropped()
+	return w.flags&effects.BeyondRows == 0 && s.pin == 0 && !s.locks.Any() && !w.stale && !w.journal.Dropped()
 }
 
 // tablesOfReplays returns nil if other work must go on waiting, as when it could notify unheard.

@@ -23,7 +23,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	}
 	w, b := s.w, s.backend
 	if e.lock != nil {
-		msg = e.lock.hear(msg)
+		msg = e.lock.Hear(msg)
 	}
 	switch msg[0] {
 	case wire.DataRow, wire.CopyData, functionCallResponse:
@@ -160,7 +160,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
 	case e.role == exchange.Closing && code != failure.CodeNoBlock:
 		s.commitNotice(msg)
-	case e.role == exchange.Client && (e.lock == nil || e.lock.hear(msg) != nil):
+	case e.role == exchange.Client && (e.lock == nil || e.lock.Hear(msg) != nil):
 		b := s.backend
 		w.draws.NoteRows()
 		w.noteReplyTo(e)

@@ -2,87 +2,61 @@ package relay
 
 import (
 	"slices"
-	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
-	"holdfast/internal/shared/wire"
 )
 
-// A session keeps its advisory locks across a failover if nobody else can have had them in between:
-//
-//   - Its backend said that its server was ending. Or it was killed, and the surviving WAL shows no taker since it was last seen.
-//     With Config.RetakeUnprovenLocks the WAL's word is enough.
-//   - The new primary's agent has had them since before the promotion, and has passed them straight on.
-//   - That was in the very next epoch, since one that never opened may have had a primary too, and while the whole fleet sent nothing but replays.
-//
-// A session of the proxy's own takes them, and then hands its backend over.
-
-var errCountLost = failure.StateLost(replay.AdvisoryLocks, "how often it had taken its advisory locks, which it has held until now")
-
-type claimStage uint8
-
-const (
-	askingAboutOld claimStage = iota // primary
-	readyToRetake
-	awaitingBackend
-	askingAboutNew
-	retaking
-	provingInTime
-	granted // the deputy has the backend until the session is free to take it
-	closedClaim
-)
-
-// lockClaim is a session's way back to its locks.
+// lockClaim carries out an advisory.Claim.
 type lockClaim struct {
 	ownLink
-	stage   claimStage
+	advisory.Claim
 	session *Session
 	deputy  *Session
-	from    *Backend // that had them, if it is lost
+	from    *Backend // that had the locks, if it is lost
 	to      *Backend // that the agent is to pass them to
-	locks   []probe.AdvisoryLock
-	epoch   uint64 // in which it last had them
-	due     time.Duration
-	ticket  route.Ticket // taken when it had them again
-	decides waiter       // if the fate of its transaction waits for this
+	decides waiter   // if the fate of its transaction waits for this
+}
+
+func (r *Relay) newClaim(s *Session, from *Backend) *lockClaim {
+	c := &lockClaim{ownLink: ownLink{r: r}, session: s, from: from}
+	r.claims = append(r.claims, c)
+	return c
 }
 
 // claimLocks follows the loss of the session's backend. It reports whether the session may yet outlive that with all its locks.
 func (s *Session) claimLocks(b *Backend) bool {
-	r, w, h := s.r, s.w, s.locks
-	if h == nil || h.claim != nil || s.pin&^session.AdvisoryLocks != 0 || s.doom != nil || w != nil && w.flags&effects.Opaque != 0 {
+	r, w := s.r, s.w
+	if s.pin&^session.AdvisoryLocks != 0 || s.doom != nil || w != nil && w.flags&effects.Opaque != 0 {
 		return false
 	}
-	held, known := h.after(h.told)
-	if !known || len(held) == 0 && h.told == 0 && s.pin != 0 {
-		return false
-	}
-	held, unlock, kept := h.withoutFreesInFlight(held)
-	locks, few := held.Each()
-	if !kept || !few || (unlock != nil || len(locks) > 0 && !b.life.awaited) && !b.mayHaveKeptLocks() {
+	loss, outlives := s.locks.Lose(&b.life, s.pin != 0, r.cfg.RetakeUnprovenLocks)
+	if !outlives {
 		return false
 	}
 	if s.setPin(0); w != nil && w.started {
-		s.forgetUntoldSteps(held, unlock)
+		if s.locks.AllTold() {
+			if w.flags, w.holdings.found = w.flags&^effects.SessionLock, w.holdings.found&^session.AdvisoryLocks; !w.holdings.asksMore {
+				w.flags &^= effects.Acquires
+			}
+		}
+		if !s.locks.ForgetUntold(loss) {
+			w.basis.TooLate()
+		}
 	}
-	if len(locks) == 0 {
+	if len(loss.Locks) == 0 {
 		return true
 	}
-	c := s.newClaim(readyToRetake)
-	c.locks, c.epoch, h.guessed = locks, b.id.Epoch, len(held.Uncounted()) > 0
-	if c.from = b; b.life.end != endedWithServer {
-		c.stage = askingAboutOld
-		c.ask(control.Doubt{Backend: b.id, Claim: b.claim(control.Claim{Locks: locks})}, func() { c.stage = readyToRetake })
+	c := r.newClaim(s, b)
+	if c.Claim = s.locks.Reclaim(c, loss, &b.life, b.id.Epoch, r.now+r.holdLimit()); !c.Proven() {
+		c.ask(b.life.Doubt(b.id, r.frontier.ExposedAt, control.Claim{Locks: loss.Locks}))
 	}
-	r.log.Debug("claiming advisory locks", "pid", s.key.PID, "locks", len(locks))
+	r.log.Debug("claiming advisory locks", "pid", s.key.PID, "locks", len(loss.Locks))
 	return true
 }
 
@@ -95,102 +69,28 @@ func (r *Relay) claimableLocks() map[string][]probe.AdvisoryLock {
 		}
 	}
 	for _, c := range r.claims {
-		if c.stage != closedClaim {
-			add(c.session, c.locks)
+		if !c.Closed() {
+			add(c.session, c.Locks())
 		}
 	}
 	for _, b := range r.backends {
-		if len(b.users) != 1 || b.users[0].locks == nil {
-			continue
-		}
-		h := b.users[0].locks
-		for _, steps := range []int{h.told, h.offered} { // replies that are set aside may yet be given
-			held, _ := h.after(steps)
-			held, _, _ = h.withoutFreesInFlight(held)
-			locks, _ := held.Each()
-			add(b.users[0], locks)
+		if len(b.users) == 1 {
+			add(b.users[0], b.users[0].locks.Claimable())
 		}
 	}
 	return all
 }
 
-// withoutFreesInFlight takes out a lock that a plain unlock was on its way to free, and returns that step. It returns false if any other may have been freed,
-// or if a statement ahead of the unlock would have to run again without its lock.
-func (h *lockHolder) withoutFreesInFlight(held session.Locks) (kept session.Locks, unlock *lockStep, ok bool) {
-	untold := h.steps[h.told:]
-	for _, lock := range held {
-		frees := 0
-		for _, step := range untold {
-			if step.calls == nil {
-				return nil, nil, false
-			}
-			for _, call := range step.calls {
-				if (session.Locks{lock}).MayBeFreedBy(call) {
-					if frees++; call.Action == effects.FreeAllLocks {
-						return nil, nil, false
-					}
-				}
-			}
-		}
-		switch {
-		case frees == 0 || frees < lock.Count:
-			kept = append(kept, lock)
-		case frees == 1 && lock.Count == 1 && untold[0].onlyFrees(lock.AdvisoryLock):
-			unlock = untold[0]
-		default:
-			return nil, nil, false
-		}
-	}
-	return kept, unlock, true
-}
-
-func (step *lockStep) onlyFrees(lock probe.AdvisoryLock) bool {
-	return !step.follows && len(step.calls) == 1 && step.calls[0].Action == effects.FreeLock && step.calls[0].Alone && step.calls[0].KeyKnown && step.calls[0].Lock == lock
-}
-
-// forgetUntoldSteps leaves the transaction with the steps that its client knows of, and the locks that it will have after them.
-func (s *Session) forgetUntoldSteps(held session.Locks, unlock *lockStep) {
-	w, h := s.w, s.locks
-	if h.told == len(h.steps) { // whether it has committed no longer bears on them
-		if w.flags, w.holdings.found = w.flags&^effects.SessionLock, w.holdings.found&^session.AdvisoryLocks; !w.holdings.asksMore {
-			w.flags &^= effects.Acquires
-		}
-	}
-	h.steps, h.offered, h.earlier = h.steps[:h.told], h.told, h.told
-	if len(h.held) == 0 && h.unlock == nil && !slices.ContainsFunc(h.steps, func(step *lockStep) bool { return step.takes }) {
-		s.locks = nil // they have done nothing, and would do nothing again
-		return
-	}
-	if slices.ContainsFunc(h.steps, func(step *lockStep) bool { return !step.done }) {
-		w.basis.TooLate() // it has no reply to give again
-	}
-	if unlock == nil {
-		return
-	}
-	if h.unlock = unlock; h.told == 0 {
-		h.held = held
-	} else {
-		h.steps[h.told-1].after = held
-	}
-}
-
-func (s *Session) newClaim(stage claimStage) *lockClaim {
-	r := s.r
-	c := &lockClaim{ownLink: ownLink{r: r}, stage: stage, session: s, due: r.now + r.holdLimit()}
-	s.locks.claim, r.claims = c, append(r.claims, c)
-	return c
-}
-
-func (c *lockClaim) ask(d control.Doubt, next func()) {
+func (c *lockClaim) ask(d control.Doubt) {
 	r := c.r
-	r.world.Resolve(d, c.due-r.now, func(v control.Verdict, err error) {
+	r.world.Resolve(d, c.Left(r.now), func(v control.Verdict, err error) {
 		switch r.now = r.world.Now(); {
-		case c.stage == closedClaim:
+		case c.Closed():
 		case err != nil || !v.Granted:
 			r.log.Info("a claim to advisory locks is refused", "pid", c.session.key.PID, "reason", v.Refusal, "error", err)
 			c.session.guarded(c.refuse)
 		default:
-			next()
+			c.AgentAgrees()
 		}
 	})
 }
@@ -214,33 +114,31 @@ func (r *Relay) tendClaims() {
 	for _, c := range snapshot(r.claims) {
 		c.session.guarded(c.advance)
 	}
-	r.claims = slices.DeleteFunc(r.claims, func(c *lockClaim) bool { return c.stage == closedClaim })
+	r.claims = slices.DeleteFunc(r.claims, (*lockClaim).Closed)
 }
 
 func (c *lockClaim) advance() {
-	r, s, deputy, f := c.r, c.session, c.deputy, &c.r.frontier.Latest
-	_, answered := r.frontier.FreshAt(c.ticket)
-	switch follows := f.Follows == c.epoch && f.Epoch == c.epoch+1; {
-	case c.stage == closedClaim:
-	case s.closed, s.doom != nil && !c.awaited(), deputy != nil && deputy.closed, r.now >= c.due, c.from != nil && c.from.life.end == endedAlone:
+	r, s, deputy := c.r, c.session, c.deputy
+	switch c.Next(&r.frontier, advisory.Facts{
+		Now: r.now, Serving: r.serving(), Unproven: r.cfg.RetakeUnprovenLocks,
+		Unwanted: s.closed || s.doom != nil && !c.awaited() || deputy != nil && deputy.closed, DeputyIdle: deputy != nil && deputy.w == nil,
+	}) {
+	case advisory.Refuse:
 		c.refuse()
-	case c.stage == granted, f.Epoch <= c.epoch:
-	case c.stage == provingInTime && answered && follows:
-		c.stage = granted
+	case advisory.Resume:
 		r.counters.LocksRetaken++
 		c.resume()
-	case !follows || !f.Replaying, c.stage == readyToRetake && !c.from.mayHaveKeptLocks():
-		c.refuse()
-	case c.stage == readyToRetake && r.serving():
-		c.stage = awaitingBackend
-		c.appointDeputy().Receive(wire.AppendText(nil, wire.Query, probe.Retake(c.locks)))
-	case c.stage == retaking && deputy.w == nil:
-		c.checkRetaken()
+	case advisory.Retake:
+		c.appointDeputy().Receive(c.Request())
+	case advisory.Check:
+		if deputy.backend != c.to || !c.Retaken(c.output, &r.frontier) {
+			c.refuse()
+		}
 	}
-	if c.stage == awaitingBackend {
+	if c.AwaitsBackend() {
 		c.askForLocks()
 	}
-	if c.stage == granted && !s.closed && (s.w == nil || !s.w.started) && deputy.backend != nil && deputy.backend.queue.Len() == 0 {
+	if c.Granted() && !s.closed && (s.w == nil || !s.w.started) && deputy.backend != nil && deputy.backend.queue.Len() == 0 {
 		c.handOver()
 	}
 }
@@ -249,26 +147,10 @@ func (c *lockClaim) advance() {
 func (c *lockClaim) askForLocks() {
 	switch c.to = c.deputy.backend; {
 	case c.to != nil:
-		c.stage = askingAboutNew
-		c.ask(control.Doubt{Backend: c.to.id, Finished: true, Claim: &control.Claim{Locks: c.locks, Retaken: true}}, func() { c.stage = retaking })
+		c.ask(c.SentTo(c.to.id))
 	case c.deputy.w == nil:
 		c.refuse()
 	}
-}
-
-// checkRetaken follows the deputy's request.
-func (c *lockClaim) checkRetaken() {
-	rows, failed := 0, c.deputy.backend != c.to
-	for msg := range wire.Messages(c.output) {
-		if failed = failed || msg[0] == wire.ErrorResponse; msg[0] == wire.DataRow {
-			rows++
-		}
-	}
-	if failed || rows == 0 {
-		c.refuse()
-		return
-	}
-	c.stage, c.ticket = provingInTime, c.r.frontier.Ticket()
 }
 
 func (c *lockClaim) awaited() bool { return c.decides.s != nil && c.decides.valid() }
@@ -301,10 +183,10 @@ func passBackend(from, to *Session) {
 }
 
 func (c *lockClaim) close() {
-	if c.stage, c.session.locks.claim = closedClaim, nil; c.deputy != nil {
+	if c.session.locks.CloseClaim(&c.Claim); c.deputy != nil {
 		c.deputy.close()
 	}
-	if c.from != nil && c.from.life.awaited {
+	if c.from != nil && c.from.life.Awaited() {
 		c.from.abort()
 	}
 }
@@ -330,34 +212,29 @@ func (c *lockClaim) forfeit() {
 	if c.close(); s.doom == nil {
 		s.doom = errHoldingLost(session.AdvisoryLocks)
 	}
-	s.locks.lost = true
+	s.locks.Forfeit()
 	c.r.frontier.Ticket() // the fleet may wait to hear it
 }
 
 // awaitsClaim reports whether it is too early to decide what becomes of an interrupted transaction. Then decide runs again.
 func (s *Session) awaitsClaim() bool {
-	if s.locks == nil || s.locks.claim == nil || s.locks.claim.stage == granted {
+	c := s.locks.Claim()
+	if c == nil || c.Granted() {
 		return false
 	}
 	if s.r.now >= s.w.clock.Due() {
-		s.locks.claim.forfeit()
+		c.forfeit()
 		return false
 	}
-	s.locks.claim.decides = s.park(forVerdict)
+	c.decides = s.park(forVerdict)
 	return true
 }
 
-// lacksLocks reports whether the session has locks that are not on a backend of its own.
-func (s *Session) lacksLocks() bool { return s.locks != nil && s.locks.claim != nil }
-
-// owesUnlock reports whether a lock is gone, and the client has yet to hear that it has freed it.
-func (s *Session) owesUnlock() bool { return s.locks != nil && s.locks.unlock != nil }
-
 // maySetLocksAside reports whether the attempt is a replay that a rollback would leave with just the locks that it began with.
 func (s *Session) maySetLocksAside() bool {
-	w, h := s.w, s.locks
-	return h != nil && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.block && w.epilogue == notSent && w.commit.Covered() &&
-		len(h.steps) == h.earlier && w.flags&(effects.Opaque|effects.CopyIn) == 0
+	w := s.w
+	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.block && w.epilogue == notSent && w.commit.Covered() &&
+		w.flags&(effects.Opaque|effects.CopyIn) == 0
 }
 
 // setLocksAside is for such a one that is given up. Its block is rolled back, where its backend would otherwise be closed.
@@ -378,15 +255,10 @@ func (s *Session) setLocksAside() {
 		}
 	}
 	b.queue.At(b.queue.Len() - 1).reads = exchange.TransactionOver
-	passBackend(s, s.newClaim(granted).appointDeputy())
+	c := s.r.newClaim(s, nil)
+	c.Claim = s.locks.SetAside(c, s.r.now+s.r.holdLimit())
+	passBackend(s, c.appointDeputy())
 	b.resume()
-}
-
-// dropLocks comes when the session gives up its backend, with whatever is on it.
-func (s *Session) dropLocks() {
-	if h := s.locks; h != nil && h.claim == nil && (s.pin != 0 || s.backend != nil && len(h.steps) > h.earlier) {
-		s.locks = nil
-	}
 }
 
 // goesFirst reports whether the session is the proxy's own, and is getting back what a failover has taken.
@@ -400,7 +272,7 @@ func (r *Relay) claimsBehind() (steps int) {
 		}
 	}
 	for _, c := range r.claims {
-		steps += int(provingInTime - min(c.stage, provingInTime))
+		steps += c.StepsBehind()
 	}
 	return steps
 }

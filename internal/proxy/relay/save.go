@@ -323,7 +323,7 @@ func (s *Session) heldByProcess() *wire.Error {
 		return errLostToDefinition
 	case s.cursors != nil:
 		return errHoldingLost(session.HeldCursors)
-	case s.lacksLocks(), s.owesUnlock(), s.locks.countedOn():
+	case s.locks.Claim() != nil, s.locks.OwesUnlock(), s.locks.CountedOn():
 		return errHoldingLost(session.AdvisoryLocks)
 	case w == nil:
 	case w.opaque:

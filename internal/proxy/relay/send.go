@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
@@ -65,7 +66,7 @@ type expect struct {
 	name string              // the statement that it prepares, the portal that it executes, or the settings that it reads
 	st   *session.Statement  // the statement that it prepares or describes
 	fx   []effects.Statement // what it executes
-	lock *lockStep           // that it runs, or whose locks it lists
+	lock *advisory.Step      // that it runs, or whose locks it lists
 }
 
 // awaitsReady reports whether only a ReadyForQuery ends the replies.

@@ -58,7 +58,7 @@ type Session struct {
 	serves   *delegate // set if it is the proxy's own, which reads for another's block
 
 	pinnedAt time.Duration
-	locks    *lockHolder
+	locks    lockHolder
 	retakes  *lockClaim // set if it is the proxy's own, which takes another's advisory locks again
 
 	w      *work

@@ -12,7 +12,6 @@ import (
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 // A backend gets all of its session's settings. If those are very many, a statement that runs no code of a user's gets only
@@ -102,22 +101,8 @@ func (s *Session) settingName(set effects.Setting, bind []byte) (name string, kn
 	return set.Prefix + effects.LowerASCII(string(value)), true
 }
 
-// boundValue returns a parameter, counted from 1, or nil if the Bind will fail for lack of it.
 func boundValue(bind []byte, param int) (value []byte, binary bool) {
-	values := parameters(bind)
-	if param > values.Uint16() {
-		return nil, false
-	}
-	for range param - 1 {
-		values.Value()
-	}
-	formats := wire.Body(bind)
-	formats.String()
-	formats.String()
-	for range min(formats.Uint16(), param) {
-		binary = formats.Uint16() != 0
-	}
-	return values.Value(), binary
+	return exchange.BoundValue(bind, param)
 }
 
 // boundValues yields all of them, if there is a Bind.

@@ -76,7 +76,7 @@ func (b *Backend) retire() {
 	b.r.reserve(&b.reserved, 0)
 	b.queue, b.seqOwner, b.statements = ring.Queue[expect]{}, nil, map[string]*prepared{}
 	switch {
-	case b.life.awaited:
+	case b.life.Awaited():
 		b.resume()
 	case b.link == nil:
 		b.cancelDial()

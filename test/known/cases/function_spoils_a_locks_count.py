@@ -4,7 +4,7 @@ Steps: a session takes lock 1. It calls a function that takes and frees lock 2. 
 Expected: pg_advisory_unlock(1) returns true.
 Today: it gets FATAL 08006. Free text in place of that function does the same.
 Cause: once code may have taken or freed a lock, the session's locks are read from pg_locks, which has no counts, and all of them
-become uncounted (AllUncounted, in internal/proxy/relay/advisory.go).
+become uncounted (AllUncounted, in internal/proxy/relay/advisory/holder.go).
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: a session takes a lock. The primary's host falls silent. With CONTROL=1 its postmaster is killed instead.
 Expected: the unlock returns true.
 Today: it gets FATAL 08006.
-Cause: nothing shows that the backend had the lock until its server ended (mayHaveKeptLocks, in internal/proxy/relay/lifesigns.go).
+Cause: nothing shows that the backend had the lock until its server ended (MayHaveKeptLocks, in internal/proxy/relay/lifesigns).
 """
 
 import os
