@@ -10,6 +10,7 @@ import (
 
 	"holdfast/internal/proxy/netloop"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
@@ -26,7 +27,7 @@ type parcel struct {
 	Age                     time.Duration
 	SnapshotDefault         bool
 	State                   session.Portable
-	Unheard                 *relay.Unheard
+	Unheard                 *dialogue.Unheard
 	Unsent                  []byte // output that the client has yet to be sent
 }
 

@@ -57,8 +57,8 @@ func (s *Session) reset() {
 // If not, the client has been told what is known instead. fatal ends the session after that.
 func (s *Session) withdraw(fatal *wire.Error) bool {
 	c := &s.w.commit
-	if b := s.backend; b != nil && s.w.pending > 0 && !c.Covered() { // it must be stopped before its client is told
-		s.doom = cmp.Or(fatal, s.doom)
+	if b := s.backend; b != nil && s.w.flight.Pending() > 0 && !c.Covered() { // it must be stopped before its client is told
+		s.doom.Seal(fatal)
 		b.lose(nil)
 		return false
 	}
@@ -125,13 +125,16 @@ var errStatementsLost = failure.StateLost(replay.SessionSettings, "the prepared 
 
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
-	e = w.forPrepared(e)
-	told := s.forRequest(e) // later requests get e itself, since they have committed nothing
+	if !w.HasBlock() {
+		e = failure.ForPrepared(e, w.query)
+	}
+	told := s.request.Word(e) // later requests get e itself, since they have committed nothing
 	if told.Code == failure.CodeOutcomeUnknown {
 		s.sawPrimary() // the client's next read may be to find out
 	}
 	if e.Severity == wire.SeverityFatal && told != e {
-		s.doom, e = e, told
+		s.doom.Seal(e)
+		e = told
 	}
 	if s.told == nil && e.Code == failure.CodeSerialization {
 		e = failure.NoPrimary // a login has no transaction to run again
@@ -141,10 +144,10 @@ func (s *Session) failFrozen(e *wire.Error) {
 		return
 	}
 	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
-		s.doom = cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks))
+		s.doom.Seal(cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks)))
 	}
 	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
-		s.doom = cmp.Or(s.doom, errStatementsLost)
+		s.doom.Add(errStatementsLost)
 	}
 	if w.commit.Phase() != replay.Proven {
 		s.undoDiscard()
@@ -159,11 +162,10 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.statements.Redo(w.known)
 	}
 	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
-	owed, asServer := w.owed, serverWouldGive(e) && !ran
-	w.failedBefore = w.takenForFailed(w.live.status)
-	over := w.failedBefore && w.live.savepoint == nil // as its client knows
-	w.lostReads = e.Code == failure.CodeSerialization && !w.live.block && !w.acted && !w.snapshot
-	w.lostReads = w.lostReads || e.Cause == string(replay.SnapshotIsolation) && w.live.block && !owed && w.onlyReadItsSnapshot()
+	owed, asServer := w.owed, failure.ServerWouldGive(e) && !ran
+	onlyRead := e.Code == failure.CodeSerialization && !w.live.HasBlock() && !w.acted && !w.snapshot
+	onlyRead = onlyRead || e.Cause == string(replay.SnapshotIsolation) && w.live.HasBlock() && !owed && w.onlyReadItsSnapshot()
+	over := w.lost.Weigh(&w.live.Client, onlyRead)
 
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)
@@ -176,21 +178,21 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	s.endJournal()
 	s.settleListening()
-	if !w.block {
+	if !w.HasBlock() {
 		s.leaveBlock(false)
 	}
-	if w.block {
-		w.status, w.lost, w.untold = wire.Failed, e, !w.skip && !over // or it has had an error already
+	if w.HasBlock() {
+		w.lost.Lose(&w.Client, e, w.Skips() || over)
 	}
 	if asServer {
-		w.lost = nil // nothing of the block has run, so it has failed as it would directly
+		w.lost.FailAsServer()
 	}
 	switch {
 	case resets && s.resetsInPlaceOf(e):
-	case owed, asServer, !w.block && (!ran || w.script.active || w.skip):
+	case owed, asServer, !w.HasBlock() && (!ran || w.Script.Active() || w.Skips()):
 		s.raise(e)
-	case !w.block:
-		w.lost = e
+	case !w.HasBlock():
+		w.lost.LoseImplicit(e)
 	}
 	s.wake()
 }
@@ -203,7 +205,7 @@ func (s *Session) abandon() {
 		return
 	}
 	started := w != nil && w.started
-	running := started && w.asked > 0 && b.queue.Front().s == s
+	running := started && w.flight.Asked() > 0 && b.queue.Front().s == s
 	if started {
 		s.leaveUnjudged()
 	}
@@ -213,7 +215,7 @@ func (s *Session) abandon() {
 	case !started, w.seat.followed() && len(b.users) > 1:
 	case w.read, w.onlyPrepared():
 		s.endSegment()
-	case w.pending > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
+	case w.flight.Pending() > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
 		b.tainted = true
 	default:
 		s.run(sqlRollback, exchange.Support)

@@ -13,7 +13,7 @@ import (
 // lockHolder is what is known of a session's advisory locks.
 type lockHolder = advisory.Holder[lockClaim]
 
-func (w *work) placeInInput() advisory.Place { return advisory.Place{w.pos, w.script.next} }
+func (w *work) placeInInput() advisory.Place { return advisory.Place{w.Pos(), w.Script.Next()} }
 
 // lockStepOf returns the step for statements at the cursor, or nil if they leave the locks alone.
 func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *advisory.Step {
@@ -21,14 +21,14 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *advisory.S
 		return nil
 	}
 	w := s.w
-	if len(stmts) == 0 || w.status == wire.Failed || s.retakes != nil {
+	if len(stmts) == 0 || w.Status() == wire.Failed || s.retakes != nil {
 		return nil
 	}
 	_, _, flags := s.needsOf(stmts)
 	var in advisory.Source
 	if flags&effects.SessionLock != 0 {
 		in = advisory.Source{Lexing: s.told.Lexing, Unanswered: w.tenure.InFlight() || s.client.Torn(), Unsent: w.out.Bytes()}
-		if len(stmts) == 1 && w.script.sets == nil {
+		if len(stmts) == 1 && w.Script.Sets() == nil {
 			in.Text = s.commandText()
 		}
 	}

@@ -2,10 +2,10 @@ package relay
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -14,20 +14,15 @@ import (
 // A driver may tidy its session after a write has committed, and raise an error of that request as the write's own.
 // The application would take "nothing took effect" at its word. So such a request can do without a server.
 
-// poolReset is the Query with which asyncpg's pool takes a connection back.
-const poolReset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;"
-
-// onlyResets reports whether that is all of the transaction, and the client has had no reply to it.
+// onlyResets reports whether the Query with which a pool takes a connection back is all of the transaction, and the client has had no reply to it.
 func (w *work) onlyResets() bool {
-	c := &w.checkpoint.script
-	return !w.checkpoint.block && !w.journal.Told() && c.active && !c.stopped && c.next == 0 && c.malformed == nil && c.msg[0] == wire.Query &&
-		len(c.text()) < 2*len(poolReset) && strings.EqualFold(strings.Join(strings.Fields(string(c.text())), " "), poolReset)
+	return !w.checkpoint.HasBlock() && !w.journal.Told() && w.checkpoint.Script.IsPoolReset()
 }
 
 // resetsInPlaceOf runs it, rather than refuse it for want of a server, and reports whether it has.
 func (s *Session) resetsInPlaceOf(e *wire.Error) bool {
 	w := s.w
-	if !lacksServer(e) || s.pin != 0 || s.locks.Any() || s.doom != nil {
+	if !failure.LacksServer(e) || s.pin != 0 || s.locks.Any() || s.doom.Cause() != nil {
 		return false
 	}
 	s.dropCursors()
@@ -37,7 +32,7 @@ func (s *Session) resetsInPlaceOf(e *wire.Error) bool {
 	for _, tag := range [...]string{"SELECT 1", "CLOSE CURSOR ALL", "UNLISTEN", "RESET"} {
 		w.out.Complete(tag)
 	}
-	w.script.stop()
+	w.Script.Stop()
 	return true
 }
 
@@ -68,7 +63,7 @@ func (s *Session) resetSettings() {
 // deallocatesAlone reports whether a statement is a DEALLOCATE that is all of its transaction, as psycopg's is when
 // its cache is full. It is asked at the statement's Parse, Bind or Execute, and looks on to the Sync.
 func (w *work) deallocatesAlone(kind effects.Kind) bool {
-	if kind != effects.Deallocate && kind != effects.DeallocateAll || w.started || w.block {
+	if kind != effects.Deallocate && kind != effects.DeallocateAll || w.started || w.HasBlock() {
 		return false
 	}
 	rest := []byte{wire.Parse, wire.Bind, wire.Describe, wire.Execute}

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/relay/failure"
-
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 )
 
 // shortages each leave the relay without a server for a request.
@@ -57,10 +58,10 @@ func TestAPoolsResetOutlivesItsBackendAtAnyLevel(t *testing.T) {
 	for name, lose := range losses {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
-		c.knows(poolReset)
+		c.knows(script.PoolReset)
 		c.s.settings.Set("default_transaction_isolation", "serializable")
 		c.s.eager = eagerSettings{}
-		for c.s.Receive(simpleQuery(poolReset)); !c.s.w.executed; {
+		for c.s.Receive(simpleQuery(script.PoolReset)); !c.s.w.executed; {
 			w.turn(0.01)
 		}
 		lose(c)

@@ -28,7 +28,7 @@ func (s *Session) nameCaller(role exchange.Role) {
 
 // namesCaller reports whether that must come ahead of a statement outside a block.
 func (s *Session) namesCaller(stmts []effects.Statement) bool {
-	if len(stmts) != 1 || s.w.inBlock() || s.w.amongSeveral() || s.class.db.analyzer.Builtin() {
+	if len(stmts) != 1 || s.w.inBlock() || s.w.Script.Several() || s.class.db.analyzer.Builtin() {
 		return false
 	}
 	flags := stmts[0].Flags | s.flagsOf(&stmts[0])
@@ -48,7 +48,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 			w.own |= owesName
 		}
 	}
-	followsAnother := w.implicit && (w.completed || w.flags&effects.OwnTransaction == 0)
+	followsAnother := w.flight.Implicit() && (w.completed || w.flags&effects.OwnTransaction == 0)
 	if s.namesCaller(stmts) && (!w.executed || followsAnother) ||
 		w.inBlock() && w.snapshotTaken && effects.AnyOf(stmts, effects.Unparsed) && !s.class.db.analyzer.Builtin() {
 		s.runAheadOf(stmts, s.nameCaller)
@@ -58,7 +58,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 // nameAtCommit takes the marker's place for a write that shares its attempt with a statement that commits by itself.
 func (s *Session) nameAtCommit() {
 	w := s.w
-	if w.commit.ByItself() && w.own.has(owesName) && !w.own.has(namedClient) && (w.implicit || w.inBlock()) && !s.class.db.analyzer.Builtin() {
+	if w.commit.ByItself() && w.own.has(owesName) && !w.own.has(namedClient) && (w.flight.Implicit() || w.inBlock()) && !s.class.db.analyzer.Builtin() {
 		s.nameCaller(exchange.Closing)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/ring"
@@ -105,7 +106,7 @@ type Greeting struct {
 func (b *Backend) Connected(link Link, g Greeting) {
 	r := b.r
 	r.now, b.link = r.world.Now(), link
-	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, isSnapshot(g.Isolation)
+	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, block.IsSnapshot(g.Isolation)
 	b.life.Connected(g.EndToEnd, g.Loopback)
 	for name, value := range g.Parameters {
 		b.report(name, value)
@@ -284,7 +285,7 @@ func (b *Backend) mayStream() bool {
 		return false
 	}
 	s := b.queue.Front().s
-	return s == nil || !s.partlyDone && s.w.commit.Covered() && s.w.commit.Token == 0
+	return s == nil || !s.request.PartlyDone() && s.w.commit.Covered() && s.w.commit.Token == 0
 }
 
 func (b *Backend) stream(p []byte, midMessage bool) {
@@ -378,10 +379,7 @@ func (b *Backend) reply(msg []byte) {
 func (b *Backend) pop() expect {
 	e := b.queue.Pop()
 	if e.s != nil {
-		e.s.w.pending--
-		if e.role == exchange.Client {
-			e.s.w.asked--
-		}
+		e.s.w.flight.Answered(e.role)
 	}
 	return e
 }
@@ -390,7 +388,7 @@ func (b *Backend) pop() expect {
 func (b *Backend) continueAfter(s *Session) {
 	if s == nil {
 		b.offer()
-	} else if w := s.w; w.pending == 0 && w.drain && (w.wait == forReplies || w.wait == forInput) {
+	} else if w := s.w; w.flight.Pending() == 0 && w.flight.Draining() && (w.wait == forReplies || w.wait == forInput) {
 		s.wake()
 	}
 }
@@ -409,7 +407,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 		switch {
 		case e.reads == exchange.RequestEnded:
 			s.requestEnded(b.status)
-		case b.status != wire.Idle, w.backendBlock == unbegun:
+		case b.status != wire.Idle, w.backendBlock == block.Unbegun:
 		case e.reads == exchange.TransactionOver:
 			s.ended()
 		case e.reads == exchange.BarrierDone && w.epilogue == sent:
@@ -479,7 +477,7 @@ func (b *Backend) forget(e *expect) {
 		}
 	case exchange.BlockOpened:
 		if e.s != nil {
-			e.s.w.backendBlock = unbegun
+			e.s.w.backendBlock.SkipBegin()
 		}
 	case exchange.SchemaChecked:
 		b.checkFailed(false)

@@ -36,7 +36,7 @@ func (db *database) environment() replay.Environment {
 // noteBasis follows a statement that is being sent.
 func (s *Session) noteBasis(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	if w.options.follow(st); effects.ProvenRead(st) {
+	if w.FollowOptions(st); effects.ProvenRead(st) {
 		return // its replies are all that it does
 	}
 	s.r.forecast.Writes(forecast.Client{Database: s.class.Database, PID: s.key.PID}, st)
@@ -49,7 +49,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 		w.tenure.Requested(db.refreshes.Request(db.changing, "pg_namespace"))
 	}
 	text := w.text
-	if w.script.active {
+	if w.Script.Active() {
 		text = w.running()
 	}
 	var prepared *effects.Query
@@ -83,7 +83,7 @@ func (s *Session) compareNames() {
 func (s *Session) skipsCatalog() bool {
 	const ready = wire.HeaderSize + 1 // which the proxy is yet to add
 	w := s.w
-	if w.basis.Locks() != replay.Regaining || w.caughtUp != 0 || w.pending > 0 || !w.block || w.backendStatus == wire.Idle || w.commit.Ending() {
+	if w.basis.Locks() != replay.Regaining || w.caughtUp != 0 || w.flight.Pending() > 0 || !w.HasBlock() || w.backendStatus == wire.Idle || w.commit.Ending() {
 		return false
 	}
 	left := w.journal.Unverified() - w.out.Len() // of what its client has had

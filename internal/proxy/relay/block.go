@@ -1,55 +1,63 @@
 package relay
 
-import "holdfast/internal/proxy/relay/exchange"
-
-// backendBlock says how the backend's transaction block differs from the client's, which cursor.block follows.
-// Each attempt begins asClients.
-//
-//	asClients     -> unbegun       an error, such as a cancel, skips the BEGIN that the client has had its answer to
-//	              -> forQuery      a marker, or the Query's next piece, must join a piece's transaction
-//	              -> untilSync     a Query of one statement follows an Execute without a Sync (pipeline.go)
-//	              -> forTriggers   deferred triggers are fired outside a block
-//	unbegun       -> asClients     the backend is given a failed block
-//	untilSync     -> forQuery      a longer Query follows, and will end it
-//	forQuery,
-//	untilSync     -> asClients     the client sends BEGIN
-//	any           -> toRollBack    the block has failed, and the client is not in it
-type backendBlock uint8
-
-const (
-	asClients backendBlock = iota
-	unbegun
-	forQuery
-	untilSync
-	forTriggers
-	toRollBack
+import (
+	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
 )
 
-// move changes the state, if it is from.
-func (b *backendBlock) move(from, to backendBlock) (moved bool) {
-	if moved = *b == from; moved {
-		*b = to
-	}
-	return moved
-}
-
 // wrap opens a block of the proxy's own.
-func (s *Session) wrap(why backendBlock) {
+func (s *Session) wrap(why block.Backend) {
 	role := exchange.Support
-	if s.w.backendBlock = why; why == forTriggers {
+	if s.w.backendBlock.Wrap(why); why == block.ForTriggers {
 		role = exchange.Closing
 	}
 	s.run(sqlBegin, role)
 }
 
-// wrapped reports whether the client's statements run in such a block.
-func (w *work) wrapped() bool { return w.commitsQuery() || w.staysOpen() }
+// inBlock reports whether the client's statements run in a block, its own or the proxy's.
+func (w *work) inBlock() bool { return w.HasBlock() || w.backendBlock.Wrapped() }
 
-// inBlock reports whether they run in any.
-func (w *work) inBlock() bool { return w.block || w.wrapped() }
+// inLostBlock reports whether the client is in a block that no server has any more, by an error of the proxy's.
+func (w *work) inLostBlock() bool { return w.lost.Holds(&w.Client) }
 
-// commitsQuery reports whether the end of the block is part of a Query's last statement.
-func (w *work) commitsQuery() bool { return w.backendBlock == forQuery }
+var sqlRollbackAndChain = session.Own("ROLLBACK AND CHAIN")
 
-// staysOpen reports whether the transaction goes on after the present Query, though the client has begun no block.
-func (w *work) staysOpen() bool { return w.backendBlock == untilSync }
+// readChain asks what AND CHAIN hands on, ahead of the transaction's end.
+func (s *Session) readChain(commits bool) {
+	if !commits && s.w.delta.HasSavepoint() {
+		s.closeBlock(sqlRollbackAndChain) // a failed block answers no query, and a savepoint's choices do not outlast it
+	}
+	s.readValues(block.Characteristics[:], exchange.Closing)
+	s.flush() // the commit may be the last that the backend does
+}
+
+// placeAfterLoss takes the results of clientsPlace, and returns them for a transaction that will not go on.
+func (w *work) placeAfterLoss(live cursor, owed bool) (cursor, bool) {
+	return w.awaited.AfterLoss(live, owed, &w.checkpoint, w.journal.In, !w.acted && w.closedBy == nil && w.commit.Token == 0)
+}
+
+// notePrepared follows the Parse or Describe at the cursor, of size n; see dialogue.Unheard.
+func (s *Session) notePrepared(q *effects.Query, text []byte, n int) {
+	if w := s.w; w.lost.Untold() || w.HasBlock() && (w.executed || w.ran) && w.lost.Cause() == nil && !w.journal.Verifying() {
+		s.unheard = s.unheard.Prepared(q, text, w.unread(), n)
+	}
+}
+
+// repeatsLoss follows statements that are about to run, and reports whether it has refused them.
+func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool {
+	u, w := s.unheard, s.w
+	if u == nil || w.journal.Verifying() {
+		return false
+	}
+	echo := u.Meet(q, stmts, &w.cursor, w.lost.Cause() != nil)
+	if echo == dialogue.Lapses {
+		s.unheard = nil
+	} else if echo == dialogue.Repeats && s.caughtUp() {
+		s.unheard = nil
+		s.refuse(u.Loss)
+	}
+	return echo == dialogue.Repeats
+}

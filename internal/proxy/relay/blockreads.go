@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -37,7 +38,7 @@ type blockReads struct {
 func (s *Session) noteBlockReads(stmts []effects.Statement) {
 	const mostTables = 64
 	reads := &s.w.reads
-	reads.ranAt, reads.over = s.r.now, reads.over || !s.w.block || !s.r.cfg.BlockReads
+	reads.ranAt, reads.over = s.r.now, reads.over || !s.w.HasBlock() || !s.r.cfg.BlockReads
 	for i := 0; i < len(stmts) && !reads.over; i++ {
 		st := &stmts[i]
 		if reads.over = !effects.ProvenRead(st) || st.RunsCode || st.SetsAny; reads.locked == nil {
@@ -61,10 +62,10 @@ func (s *Session) awaitsDelegate(msg []byte) bool {
 	if d := reads.delegate; d != nil && d.asked {
 		return d.answer()
 	}
-	if reads.over || reads.decided == w.pos+1 || msg[0] != wire.Query && msg[0] != wire.Parse && msg[0] != wire.Bind || !s.mayDelegate() {
+	if reads.over || reads.decided == w.Pos()+1 || msg[0] != wire.Query && msg[0] != wire.Parse && msg[0] != wire.Bind || !s.mayDelegate() {
 		return false
 	}
-	reads.decided = w.pos + 1
+	reads.decided = w.Pos() + 1
 	read, is := s.singleRead()
 	if !is || !reads.cover(read.query) || s.r.now < s.class.undelegated[read.query.ShapeID] {
 		return false
@@ -79,10 +80,10 @@ func (s *Session) mayDelegate() bool {
 	switch {
 	case !r.cfg.ReplicaReads || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
 	case s.class.Replicas.Waiting() > s.class.Replicas.Open()*r.cfg.StackDepth: // the blocks must end, for their backends to move there
-	case w.status != wire.InBlock || w.backendBlock != asClients || w.open || w.pending > 0 || w.out.Len() > 0 || w.cancelled():
+	case w.Status() != wire.InBlock || w.backendBlock != block.AsClients || w.flight.Open() || w.flight.Pending() > 0 || w.out.Len() > 0 || w.cancelled():
 	case w.snapshot || s.defaultsToSnapshot(s.class.snapshotDefault):
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
-	case s.mayHaveOwnObjects() || s.doom != nil || w.params != nil || s.hasUnknown():
+	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.hasUnknown():
 	default:
 		return s.namesMeanTheSame() && r.now-w.reads.ranAt < s.withinIdleTimeout(longestAway)
 	}
@@ -178,7 +179,7 @@ func (s *Session) bindAgain(p *portal) bool {
 // executeAgain answers a further Execute of that portal, which has no rows left.
 func (s *Session) executeAgain(msg []byte) {
 	if s.usable() {
-		s.w.pos += len(msg)
+		s.w.Consume(len(msg))
 		s.complete("SELECT 0")
 	}
 }

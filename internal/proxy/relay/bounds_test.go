@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -77,7 +78,8 @@ func TestAPieceIsPlacedWithoutCountingALongQueryAgain(t *testing.T) {
 	c.query(insertRow)
 	c.s.activate()
 	w := c.s.w
-	w.script = script{msg: wire.AppendText(nil, wire.Query, []byte(strings.Repeat(each, many))), query: &effects.Query{Statements: make([]effects.Statement, many)}}
+	w.Script = script.Of(wire.AppendText(nil, wire.Query, []byte(strings.Repeat(each, many))))
+	w.Script.Analyzed(nil, &effects.Query{Statements: make([]effects.Statement, many)})
 	for i := range many + 2 {
 		piece := i % many // and then from the start again
 		if c.s.pieceMessage(piece, piece+1, nil); w.shift != piece*utf8.RuneCountInString(each) {

@@ -28,7 +28,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if w := s.w; w != nil && w.clock.Began() != 0 && !w.skip && (s.midRequest || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
+	if w := s.w; w != nil && w.clock.Began() != 0 && !w.Skips() && (s.request.UnderWay() || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
 		s.cancel()
 	}
 	return true
@@ -83,13 +83,13 @@ func (s *Session) cancel() {
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
 		w.cancelOwed = w.clock.Began() // it may have committed, or the backend is still on its earlier statements
-	case w.seat.limited() && w.pending > 0:
+	case w.seat.limited() && w.flight.Pending() > 0:
 		w.cancelOwed = w.clock.Began() // it ends in a moment, or runs again
 	case w.seat.followed():
 		w.cancelSent = w.clock.Began() // it is too late, unless the backend is lost
 	case w.joined > 0:
 		s.fail(failure.Canceled)
-	case w.pending > 0 && b != nil && b.queue.Front().s == s:
+	case w.flight.Pending() > 0 && b != nil && b.queue.Front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
 		w.cancelSent = w.clock.Began()
@@ -97,7 +97,7 @@ func (s *Session) cancel() {
 		w.cancelOwed = w.clock.Began() // its transaction may have committed, with only the Sync left to answer
 	case w.read, !w.started && w.wait != forInput:
 		s.fail(failure.Canceled)
-	case w.pending > 0 && b != nil:
+	case w.flight.Pending() > 0 && b != nil:
 		w.cancelOwed = w.clock.Began() // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(failure.Canceled)
@@ -110,7 +110,7 @@ func (s *Session) cancel() {
 
 // forgetLateCancel comes between two steps. What a client sends once it has all its replies is spared, though no Sync came before it.
 func (w *work) forgetLateCancel() {
-	if w.cancelled() && !w.script.active && len(w.unread()) == 0 && w.pending == 0 && w.out.Len() == 0 && !w.journal.Verifying() {
+	if w.cancelled() && !w.Script.Active() && len(w.unread()) == 0 && w.flight.Pending() == 0 && w.out.Len() == 0 && !w.journal.Verifying() {
 		w.cancelOwed, w.cancelSent = 0, 0
 	}
 }
@@ -171,7 +171,7 @@ func (b *Backend) signal() {
 // signalCameEarly has a cancel tried again that no statement can have had, if the statement would not otherwise get a second.
 func (b *Backend) signalCameEarly() {
 	if s := b.served(); s != nil && s.w != nil && !b.paused {
-		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.skip && w.asked > 0 {
+		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.Skips() && w.flight.Asked() > 0 {
 			w.cancelOwed = w.clock.Began()
 		}
 	}
@@ -184,7 +184,7 @@ func (b *Backend) signalFailed(err error) {
 	}
 	b.tainted = true // the signal may yet come
 	for _, s := range b.users {
-		if w := s.w; w != nil && w.cancelled() && !w.skip {
+		if w := s.w; w != nil && w.cancelled() && !w.Skips() {
 			w.cancelOwed = w.clock.Began()
 		}
 	}
@@ -220,7 +220,7 @@ func (s *Session) outlastsCancel() bool {
 	if w.read && !w.callsCode {
 		return w.clock.Began() != 0 && w.cancelSent == w.clock.Began()
 	}
-	return w.missedSignal() && w.asked > 0 && !w.copying && (w.read || w.seat == alone)
+	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.read || w.seat == alone)
 }
 
 // stopWastedReads cancels long reads whose result nobody will get, and what has outlasted its cancel.

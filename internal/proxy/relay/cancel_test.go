@@ -14,7 +14,7 @@ func TestALateCancelSparesALaterRequest(t *testing.T) {
 		w.want("a first read", c.query(readCount), "")
 		by := w.now - late
 		c.s.Receive(longQuery)
-		w.playUntil(func() bool { return c.s.w.pending > 0 })
+		w.playUntil(func() bool { return c.s.w.flight.Pending() > 0 })
 		w.relay.CancelBegunBy(c.s.key, by)
 		w.play(2 * longRead)
 		w.want("the answer", c.answer(), want)

@@ -78,7 +78,7 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 	}
 	a.Client.Start = at(s.since)
 	w, state := s.w, &a.State
-	if w != nil && s.midRequest {
+	if w != nil && s.request.UnderWay() {
 		state.State, state.Query, state.Start = "active", printable(w.running(), ascii), at(max(w.clock.Began(), s.since))
 		state.Change, state.Transaction = state.Start, state.Start
 		return a
@@ -89,9 +89,9 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 	} else if w != nil {
 		state.Query = printable(w.lastQuery, ascii)
 	}
-	if w != nil && w.status == wire.InBlock {
+	if w != nil && w.Status() == wire.InBlock {
 		state.State, state.Transaction = "idle in transaction", state.Change
-	} else if w != nil && w.status == wire.Failed {
+	} else if w != nil && w.Status() == wire.Failed {
 		state.State = "idle in transaction (aborted)"
 	}
 	return a
@@ -99,9 +99,9 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 
 // running returns the text of the request that is under way, as far as it is known.
 func (w *work) running() []byte {
-	switch c := &w.script; {
-	case c.active && c.msg[0] == wire.Query && c.malformed == nil:
-		return c.text()
+	switch c := &w.Script; {
+	case c.Active() && c.Message()[0] == wire.Query && c.Malformed() == nil:
+		return c.Text()
 	case w.executing != nil:
 		return w.executing.Written()
 	case w.query != nil:
@@ -113,7 +113,7 @@ func (w *work) running() []byte {
 // keepQuery follows a Query. The backend's own last statement may be one of the proxy's.
 func (w *work) keepQuery() {
 	if w.executing = nil; w.readyStatus() != wire.Idle {
-		text := w.script.text()
+		text := w.Script.Text()
 		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), longestQuery)]...)
 	}
 }

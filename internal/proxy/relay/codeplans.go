@@ -144,8 +144,8 @@ func (p *codePlans) noteChanges(s *Session, st *effects.Statement, bind []byte) 
 
 // valueGiven identifies the value of a statement's change by what is bound to it, or else by its text.
 func (s *Session) valueGiven(st *effects.Statement, set effects.Setting, name string, bind []byte) uint64 {
-	c := &s.w.script
-	asWritten := c.active && c.query.Statements[c.next].Kind == effects.Plain || bind != nil && s.runsToItsEnd(bind)
+	c := &s.w.Script
+	asWritten := c.Active() && c.Query().Statements[c.Next()].Kind == effects.Plain || bind != nil && s.runsToItsEnd(bind)
 	switch {
 	case !asWritten || !setsAsTold(st) || !st.SetsSure || set.Reset || set.Resets:
 	case set.ValueParam == 0:
@@ -196,7 +196,7 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 	if own[ofSettings].hash == 0 && !discards {
 		return false
 	}
-	if discards = discards && w.status != wire.Failed && !db.analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
+	if discards = discards && w.Status() != wire.Failed && !db.analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
 		p.under, p.period = [aspects]choice{}, db.reloads.period()
 	}
 	for of, c := range own {
@@ -220,7 +220,7 @@ func (s *Session) runAheadOf(stmts []effects.Statement, send func(exchange.Role)
 	s.run(sqlBegin, exchange.Prelude) // with no level, since a Parse may have taken the snapshot
 	send(exchange.Prelude)
 	s.run(sqlCommit, exchange.Prelude)
-	s.w.implicit = false
+	s.w.flight.Committed()
 }
 
 // suit reports whether the session's request is likely to keep them.

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
@@ -11,8 +12,6 @@ import (
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
-
-var plainBegin = &effects.Statement{Kind: effects.Begin}
 
 func endsBlock(st *effects.Statement) bool {
 	return st.Kind == effects.Commit || st.Kind == effects.Rollback
@@ -44,15 +43,20 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 		shares := s.hub == nil && !s.ownsLogin()
 		return shares, shares && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
-		if w.wrapped() {
-			s.refuse(failure.NeedsBlock(savepointCommands[st.Kind]))
+		if w.backendBlock.Wrapped() {
+			s.refuse(failure.NeedsBlock(block.SavepointCommands[st.Kind]))
 			return true, false
 		}
 		if w.inLostBlock() {
-			return true, s.savepointInLostBlock(st)
+			if done = w.lost.RunSavepoint(&w.Client, st); done {
+				s.complete(block.SavepointTags[st.Kind])
+			} else {
+				s.raise(w.lost.Cause())
+			}
+			return true, done
 		}
 	case effects.PrepareTransaction:
-		if failure := w.lost; w.inLostBlock() {
+		if failure := w.lost.Cause(); w.inLostBlock() {
 			s.leaveBlock(false)
 			s.raise(failure)
 			return true, false
@@ -66,7 +70,7 @@ func (s *Session) usable() bool {
 	if !s.caughtUp() {
 		return false
 	}
-	if s.w.status == wire.Failed {
+	if s.w.Status() == wire.Failed {
 		s.refuse(failure.FailedBlock)
 		return false
 	}
@@ -75,8 +79,8 @@ func (s *Session) usable() bool {
 
 // commandText returns the text of the one statement being executed.
 func (s *Session) commandText() []byte {
-	if c := &s.w.script; c.active {
-		return s.pieceText(c.next, c.next+1)
+	if c := &s.w.Script; c.Active() {
+		return c.PieceText(c.Next(), c.Next()+1, s.told.Lexing)
 	}
 	return s.w.executing.Text
 }
@@ -101,12 +105,12 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		return false
 	}
 	begin := s.r.control(bytes.TrimSpace(s.commandText()))
-	if w.started || w.block {
+	if w.started || w.HasBlock() {
 		// It joins a transaction that is under way, and its options may be refused.
 		if !w.rebegun {
 			if s.enter(nil, nil, nil) {
 				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
-				if w.options = amended; w.block {
+				if w.BeginAgain(); w.HasBlock() {
 					s.warn(failure.WarnInBlock)
 				}
 				s.run(begin, exchange.Support)
@@ -115,11 +119,10 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		}
 		w.rebegun = false
 	}
-	if !w.block {
-		w.begin, w.beginFx = begin, st
+	if w.BeginBlock(block.Begin{Statement: begin, Effects: st}) {
 		s.startBlockClock()
 	}
-	w.block, w.backendBlock, w.status = true, asClients, wire.InBlock
+	w.backendBlock.Yield()
 	if st.Kind == effects.StartTransaction {
 		s.complete("START TRANSACTION")
 	} else {
@@ -132,14 +135,14 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 func (s *Session) openBlock() {
 	w := s.w
 	level := effects.DefaultIsolation
-	if w.block {
-		s.run(w.begin, exchange.Support).reads = exchange.BlockOpened
-		level = w.beginFx.Isolation
+	if w.HasBlock() {
+		s.run(w.OpenedBy().Statement, exchange.Support).reads = exchange.BlockOpened
+		level = w.OpenedBy().Effects.Isolation
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
-	if level == effects.DefaultIsolation && !w.snapshot && (w.block || w.journal.Verifying()) {
+	if level == effects.DefaultIsolation && !w.snapshot && (w.HasBlock() || w.journal.Verifying()) {
 		// A reload may have raised the default, and nothing reports that.
-		if w.own |= owesIsolation; !w.block {
+		if w.own |= owesIsolation; !w.HasBlock() {
 			s.askFacts(w.owedIsolation(), 0)
 			s.send(syncMessage, exchange.Support) // from PostgreSQL 18 the batch would otherwise count as a block
 		}
@@ -148,7 +151,7 @@ func (s *Session) openBlock() {
 
 // gotIsolation takes the level at which the backend has begun the transaction.
 func (s *Session) gotIsolation(level []byte) {
-	if w := s.w; isSnapshot(string(level)) {
+	if w := s.w; block.IsSnapshot(string(level)) {
 		if w.snapshot = true; w.ran && w.journal.Verifying() {
 			s.fail(failure.NotReplayed(replay.SnapshotIsolation))
 		}
@@ -179,16 +182,14 @@ func (s *Session) defaultsToSnapshot(server bool) bool {
 	return server
 }
 
-func isSnapshot(level string) bool { return level != "read committed" && level != "read uncommitted" }
-
 // endBlock runs COMMIT or ROLLBACK.
 func (s *Session) endBlock(st *effects.Statement) bool {
 	w := s.w
-	if st.Chain && !w.block {
-		s.refuse(failure.NeedsBlock(commandTag(st.Kind == effects.Commit) + " AND CHAIN"))
+	if st.Chain && !w.HasBlock() {
+		s.refuse(failure.NeedsBlock(block.Tag(st.Kind == effects.Commit) + " AND CHAIN"))
 		return false
 	}
-	if !w.block {
+	if !w.HasBlock() {
 		if !s.caughtUp() {
 			return false
 		}
@@ -198,11 +199,11 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 		}
 	}
 	if st.Chain && st.Kind == effects.Rollback && w.inLostBlock() {
-		s.raise(w.lost) // what SET TRANSACTION chose has gone with the block
+		s.raise(w.lost.Cause()) // what SET TRANSACTION chose has gone with the block
 		return false
 	}
-	if st.Chain && w.status == wire.Failed && w.lost == nil && !w.inherited && !w.delta.HasSavepoint() {
-		w.begin, w.beginFx = sqlBegin, plainBegin // the error has undone the options of BEGIN
+	if st.Chain && w.lost.FailedOnServer(&w.Client) {
+		w.ChainAfterError(&w.delta)
 	}
 	if w.started && w.hidesCommitText(st) {
 		s.refuse(errCommitNeedsText)
@@ -213,49 +214,36 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 		w.out.KeepTag() // the commit is no part of the statement before it
 		return s.commit(st)
 	}
-	commits, failure := st.Kind == effects.Commit, w.lost
-	if failure != nil && !failure.Repeated && w.untold && w.lostReads && (!st.Chain || w.chainsByItsBegin()) { // see onlyReadItsSnapshot
-		failure, w.status = nil, wire.InBlock
-	}
-	tag := commandTag(commits && w.status != wire.Failed)
-	s.leaveBlock(st.Chain && (failure == nil || !commits))
-	if commits && failure != nil {
-		s.raise(failure) // the client must not take a quiet ROLLBACK for success
+	end := w.lost.End(&w.Client, st)
+	if s.leaveBlock(end.Chains); end.Failure != nil {
+		s.raise(end.Failure)
 		return false
 	}
-	s.complete(tag)
+	s.complete(end.Tag)
 	return true
-}
-
-func commandTag(commits bool) string {
-	if commits {
-		return "COMMIT"
-	}
-	return "ROLLBACK"
 }
 
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals, w.savepoint, w.lost, w.untold, w.inherited = portals{}, nil, nil, false, chain
-	if w.block, w.status, w.options = chain, wire.InBlock, asBegun; !chain {
-		w.status, w.begin, w.beginFx = wire.Idle, nil, nil
-	}
+	w.portals = portals{}
+	w.lost.Forget()
+	w.LeaveBlock(chain)
 	s.startBlockClock()
 }
 
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
 	w, all := s.w, st.Kind == effects.DeallocateAll
 	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
-	hidden := s.hidesLoss()
-	if !w.looksOpen() && !hidden && !s.usable() {
+	hidden := w.lost.Hidden(&w.Client, &s.statements)
+	if !w.lost.LooksOpen() && !hidden && !s.usable() {
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
 		s.refuse(failure.NoStatement(st.Name))
 		return false
 	}
-	if (w.block || more || !w.script.active && !w.deallocatesAlone(st.Kind)) && !w.untold && !hidden && !w.snapshotTaken { // the transaction may go on
+	if (w.HasBlock() || more || !w.Script.Active() && !w.deallocatesAlone(st.Kind)) && !w.lost.Untold() && !hidden && !w.snapshotTaken { // the transaction may go on
 		if !s.join(q, more) {
 			return false
 		}
@@ -279,7 +267,7 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 		return false
 	}
 	if w := s.w; more && !w.inBlock() {
-		s.wrap(forQuery)
+		s.wrap(block.ForQuery)
 	}
 	return true
 }
@@ -287,7 +275,7 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 // standInForCommand gives the backend a transaction to end. The server treats a batch's later Executes otherwise than its first, so it gets one if more may follow.
 func (s *Session) standInForCommand() {
 	w := s.w
-	follows, seen := !w.block && !w.script.active && !s.class.db.analyzer.Builtin(), 0
+	follows, seen := !w.HasBlock() && !w.Script.Active() && !s.class.db.analyzer.Builtin(), 0
 	for msg := range wire.Messages(w.unread()) {
 		if seen++; seen == 2 {
 			follows = follows && msg[0] != wire.Sync
@@ -334,14 +322,14 @@ func (s *Session) executed(e *expect) {
 	if s.flagsOf(st)&effects.Opaque != 0 {
 		w.opaque = true
 	}
-	w.holdings.copies.noteSuccess(st, w.savepoint)
+	w.holdings.copies.noteSuccess(st, w.Savepoint())
 	switch st.Kind {
 	case effects.Savepoint:
-		w.follow(st)
+		w.FollowSavepoint(st)
 	case effects.Release, effects.RollbackTo:
-		found := w.follow(st)
+		found := w.FollowSavepoint(st)
 		if s.followSavepoint(st, int(e.changes)); st.Kind == effects.RollbackTo {
-			w.holdings.copies.noteRollbackTo(w.savepoint, found)
+			w.holdings.copies.noteRollbackTo(w.Savepoint(), found)
 		}
 	case effects.DiscardAll:
 		s.discardAll()
@@ -362,7 +350,7 @@ type discarded struct {
 func (s *Session) undoDiscard() {
 	if d := s.w.discarded; d != nil {
 		if s.settings, s.sequences, s.eager = d.settings, d.sequences, (eagerSettings{}); d.listened {
-			s.doom = errHoldingLost(session.Channels)
+			s.doom.Seal(errHoldingLost(session.Channels))
 		}
 	}
 }

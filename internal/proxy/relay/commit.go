@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
@@ -69,9 +70,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	w := s.w
-	commits := (st == nil || st.Kind == effects.Commit) && w.status != wire.Failed
-	marked := commits && !w.commit.ByItself() && (w.block || w.flags&markable != 0)
-	if w.status != wire.Failed {
+	commits := (st == nil || st.Kind == effects.Commit) && w.Status() != wire.Failed
+	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&markable != 0)
+	if w.Status() != wire.Failed {
 		s.putBackByQuery()
 	}
 	if commits && !s.droppedEarlyNews() || marked && !s.stillListens() {
@@ -85,7 +86,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.waitAtGate()
 		return false
 	}
-	if w.status != wire.Failed && !s.knowsWhatItMade() || marked && !s.heardWhatItLeaves() {
+	if w.Status() != wire.Failed && !s.knowsWhatItMade() || marked && !s.heardWhatItLeaves() {
 		return false
 	}
 	if !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
@@ -95,7 +96,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.park(forRoom)
 		return false
 	}
-	if w.asksChain(st) && !w.own.has(firedDeferred) {
+	if w.AsksChain(st, &w.delta) && !w.own.has(firedDeferred) {
 		s.readChain(commits)
 	}
 	if commits && !w.own.has(firedDeferred) && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
@@ -105,7 +106,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	s.sendAtCommit(st, commits, marked)
-	w.drain = true
+	w.flight.Drain()
 	return true
 }
 
@@ -129,7 +130,7 @@ func (s *Session) mark() {
 	}
 	s.endNotifications()
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
-	if (!async || r.frontier.LogFallsBehind()) && (w.asked > 0 || w.delta.Any(session.Assigned)) {
+	if (!async || r.frontier.LogFallsBehind()) && (w.flight.Asked() > 0 || w.delta.Any(session.Assigned)) {
 		if !late || !w.triggersMaySet {
 			s.readSettings(exchange.Closing)
 		}
@@ -170,7 +171,7 @@ func (s *Session) sendEpilogue() {
 	if w.commit.Risk().Barrier {
 		s.run(sqlBarrier, exchange.Epilogue)
 		s.send(syncMessage, exchange.Epilogue).reads = exchange.BarrierDone
-	} else if w.open {
+	} else if w.flight.Open() {
 		s.send(syncMessage, exchange.Epilogue)
 	}
 	s.readSequences()
@@ -213,15 +214,15 @@ func (s *Session) weighCommit() {
 func (s *Session) settle() {
 	const maxRetries = 2
 	w, b := s.w, s.backend
-	if s.noteAlive(); w.open { // only a Flush was waited for
-		w.drain = false
+	if s.noteAlive(); w.flight.Open() { // only a Flush was waited for
+		w.flight.GoOn()
 		return
 	}
 	if b.cancels > 0 {
 		s.park(forRoom)
 		return
 	}
-	if w.backendBlock.move(unbegun, asClients) && w.backendStatus == wire.Idle {
+	if w.backendBlock.Reopen() && w.backendStatus == wire.Idle {
 		s.reopenBlock()
 		return
 	}
@@ -237,8 +238,9 @@ func (s *Session) settle() {
 	case !s.judgedAgain(): // the schema may have changed under its statements
 	case w.backendStatus == wire.Failed && w.rollbacks > maxRetries:
 		b.lose(nil)
-	case w.backendStatus == wire.Failed && (w.wrapped() || w.backendBlock == toRollBack):
-		w.backendBlock, w.rollbacks = toRollBack, w.rollbacks+1 // a cancel can fail this too
+	case w.backendStatus == wire.Failed && (w.backendBlock.Wrapped() || w.backendBlock == block.ToRollBack):
+		w.backendBlock.Abort()
+		w.rollbacks++ // a cancel can fail this too
 		w.commit.RollBack()
 		s.run(sqlRollback, exchange.Epilogue)
 		s.send(syncMessage, exchange.Epilogue).reads = exchange.TransactionOver
@@ -265,20 +267,19 @@ func (s *Session) settle() {
 // stayInBlock ends a segment that has not ended the transaction.
 func (s *Session) stayInBlock() {
 	w := s.w
-	w.drain, w.closedBy, w.epilogue = false, nil, notSent
+	w.flight.GoOn()
+	w.closedBy, w.epilogue = nil, notSent
 	if w.backendStatus == wire.Failed {
 		w.own &^= firedDeferred // the server has skipped that, or a rollback to a savepoint will undo it
 	}
 	w.commit.InBlock(w.backendStatus == wire.Failed)
 	w.noteAnswered()
 	w.values.Answered()
-	if !w.wrapped() {
-		if w.status, w.block = w.backendStatus, true; w.begin == nil {
-			w.begin, w.beginFx = sqlBegin, plainBegin // opened by text that was not parsed
-		}
+	if !w.backendBlock.Wrapped() {
+		w.StayInBlock(w.backendStatus)
 	}
 	s.noteParameters()
-	if w.skip {
+	if w.Skips() {
 		s.deliver()
 	}
 }
@@ -348,7 +349,7 @@ func (s *Session) acknowledge() {
 		return
 	}
 	if w.closedBy != nil {
-		w.out.Complete(commandTag(!w.commit.Failed()))
+		w.out.Complete(block.Tag(!w.commit.Failed()))
 	}
 	if !s.deliver() {
 		return
@@ -362,13 +363,18 @@ func (s *Session) acknowledge() {
 	}
 	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {
-		s.floor, s.partlyDone = r.frontier.LazyTicket(), s.partlyDone || !w.commit.Failed() && !s.listenerOnlyRead()
+		if s.floor = r.frontier.LazyTicket(); !w.commit.Failed() && !s.listenerOnlyRead() {
+			s.request.TakeEffect()
+		}
 	}
-	s.partlyDone = s.partlyDone || w.commit.Risk().Reach == replay.Outside // which no rollback undoes
+	if w.commit.Risk().Reach == replay.Outside { // which no rollback undoes
+		s.request.TakeEffect()
+	}
 	if w.refused != nil {
-		w.status, w.lost, w.portals = wire.Failed, w.refused, portals{}
+		w.lost.Refuse(&w.Client, w.refused)
+		w.portals = portals{}
 	} else {
-		s.rechain()
+		w.Rechain(&w.delta, r.control)
 		s.leaveBlock(w.closedBy != nil && w.closedBy.Chain)
 	}
 	s.settleListening()
@@ -378,5 +384,6 @@ func (s *Session) acknowledge() {
 
 // endBlockBy has the backend's block rolled back, and the client's fail by an error of the proxy's.
 func (w *work) endBlockBy(err *wire.Error) {
-	w.refused, w.backendBlock = failure.Repeated(err), toRollBack
+	w.refused = failure.Repeated(err)
+	w.backendBlock.Abort()
 }

@@ -165,7 +165,7 @@ func (c *compiled) wouldLikeFresh(s *Session, stmts []effects.Statement) bool {
 	if w.likesFresh || c.isFreeFor(s) || !s.movable() {
 		return false
 	}
-	retries := w.block && db.retyping.opener == c.opener && s.r.now < db.retyping.until
+	retries := w.HasBlock() && db.retyping.opener == c.opener && s.r.now < db.retyping.until
 	if c.hasOthersTypes(s) && (retries || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Schema != 0 && !st.RunsCode })) {
 		return true
 	}
@@ -215,7 +215,7 @@ func (c *compiled) noteDeclared(s *Session, names []string) {
 // will compile if so. Only a read knows at its start that it can move later.
 func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	w, b, c := s.w, s.backend, &s.backend.compiled
-	if w.status == wire.Failed && w.started {
+	if w.Status() == wire.Failed && w.started {
 		return step{}
 	}
 	var more needs
@@ -232,7 +232,7 @@ func (s *Session) checkCompiled(stmts []effects.Statement) step {
 	if c.noteRetyped(s, stmts); !w.started && w.query != nil {
 		c.opener = w.query.Shape
 	}
-	onlySets := !w.block && len(stmts) > 0 && stmts[0].Assigns && stmts[len(stmts)-1].Assigns // it may be about to change its dialect
+	onlySets := !w.HasBlock() && len(stmts) > 0 && stmts[0].Assigns && stmts[len(stmts)-1].Assigns // it may be about to change its dialect
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(s):
 		b.tainted, s.compilesAnew = true, true

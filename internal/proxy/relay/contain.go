@@ -52,7 +52,7 @@ func (s *Session) endAfterPanic(b *Backend) {
 	// Some drivers run a statement again after a FATAL alone.
 	if w := s.w; !s.closed && s.told != nil && w != nil && w.clock.Began() != 0 && !w.read {
 		s.client.Interrupt(s.report(failure.CommitUnknown))
-		s.partlyDone = false // it has had its 08007
+		s.request.TellDoubt()
 	}
 	s.end(errBroken)
 	for _, other := range others {

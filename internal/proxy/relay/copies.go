@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -21,11 +22,11 @@ const mostCopied = 8 << 10
 
 // copies is the notifications of a transaction.
 type copies struct {
-	expected, known int        // statements that notify by their own text
-	unfinished      int        // executions of them that have been sent and have not succeeded
-	within          *savepoint // the innermost under which the latest has succeeded
-	doubted         bool       // some may have been undone
-	messages        []byte     // as a listener gets them
+	expected, known int              // statements that notify by their own text
+	unfinished      int              // executions of them that have been sent and have not succeeded
+	within          *block.Savepoint // the innermost under which the latest has succeeded
+	doubted         bool             // some may have been undone
+	messages        []byte           // as a listener gets them
 }
 
 func (c *copies) note(st *effects.Statement) {
@@ -42,16 +43,16 @@ func (c *copies) noteRun(st *effects.Statement) {
 }
 
 // noteSuccess follows a statement that has succeeded under that savepoint.
-func (c *copies) noteSuccess(st *effects.Statement, within *savepoint) {
+func (c *copies) noteSuccess(st *effects.Statement, within *block.Savepoint) {
 	if st.Needs&effects.Notifies != 0 {
 		c.unfinished, c.within = c.unfinished-1, within
 	}
 }
 
 // noteRollbackTo follows one that has succeeded. It undoes no notification if its savepoint is known to be younger than all.
-func (c *copies) noteRollbackTo(to *savepoint, found bool) {
-	younger := found && to.name != anySavepoints && c.unfinished == 0
-	for older := c.within; younger && older != nil; older = older.outer {
+func (c *copies) noteRollbackTo(to *block.Savepoint, found bool) {
+	younger := found && to.Name != block.AnySavepoints && c.unfinished == 0
+	for older := c.within; younger && older != nil; older = older.Outer {
 		younger = older != to
 	}
 	c.doubted = c.doubted || !younger && c.expected+c.known > 0

@@ -33,8 +33,7 @@ func (s *Session) copyIn() {
 		b.link.Write(msg)
 	case wire.CopyDone, wire.CopyFail:
 		b.link.Write(msg)
-		w.copying = false
-		if w.drain = msg[0] == wire.CopyFail || !s.mayGoOnAfterCopy(); w.drain {
+		if w.flight.EndCopy(msg[0] == wire.CopyFail || !s.mayGoOnAfterCopy()); w.flight.Draining() {
 			s.flush()
 		}
 	default:
@@ -45,7 +44,7 @@ func (s *Session) copyIn() {
 		s.end(failure.New(failure.CodeProtocol, "unexpected message type 0x%02X during COPY from stdin", msg[0]))
 		return
 	}
-	w.pos += len(msg)
+	w.Consume(len(msg))
 }
 
 // copiedAhead reports whether the client has sent all of a Query's COPY without waiting
@@ -79,9 +78,9 @@ func alike(p []byte, n, limit int) []byte {
 // commit, can travel with its CopyDone, as it would behind any other statement.
 func (s *Session) mayGoOnAfterCopy() bool {
 	w, e := s.w, s.backend.queue.Front()
-	if w.pending != 1 || len(e.fx) != 1 || e.fx[0].Flags&(effects.CopyIn|effects.Unparsed) != effects.CopyIn {
+	if w.flight.Pending() != 1 || len(e.fx) != 1 || e.fx[0].Flags&(effects.CopyIn|effects.Unparsed) != effects.CopyIn {
 		return false // another COPY may follow in the same text
 	}
-	c := &w.script
-	return e.sent == wire.Execute || w.wrapped() && c.active && c.next == len(c.query.Statements)
+	c := &w.Script
+	return e.sent == wire.Execute || w.backendBlock.Wrapped() && c.Active() && c.Next() == len(c.Query().Statements)
 }

@@ -91,8 +91,8 @@ func (s *Session) mayCopyCursor(st *effects.Statement) bool {
 	const harmless = effects.PrimaryOnly | effects.Holds | effects.Acquires | effects.ForceMarker | effects.ReadsAnySetting | effects.TransactionTime
 	r, w := s.r, s.w
 	digits, _ := s.settings.Get("extra_float_digits")
-	single := w.script.active && len(w.script.query.Statements) == 1 && w.commitsQuery() || !w.script.active && bytes.HasPrefix(w.unread(), syncMessage)
-	return single && !w.block && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && !s.locks.Any() && s.reported() == s.told &&
+	single := w.Script.Active() && len(w.Script.Query().Statements) == 1 && w.backendBlock.CommitsQuery() || !w.Script.Active() && bytes.HasPrefix(w.unread(), syncMessage)
+	return single && !w.HasBlock() && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && !s.locks.Any() && s.reported() == s.told &&
 		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.analyzer.Builtin() &&
 		len(s.cursors.all()) < mostCursors && r.cursors.bytes < r.cfg.MaxMemory/cursorsPart &&
 		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(digits)
@@ -236,7 +236,7 @@ func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, 
 
 // needsCursors reports whether statements may use the session's cursors in a way that only a backend can answer.
 func (s *Session) needsCursors(stmts []effects.Statement) bool {
-	if !slices.ContainsFunc(s.cursors.all(), func(c session.Cursor) bool { return !c.Returned }) || len(stmts) == 0 || s.w.status == wire.Failed {
+	if !slices.ContainsFunc(s.cursors.all(), func(c session.Cursor) bool { return !c.Returned }) || len(stmts) == 0 || s.w.Status() == wire.Failed {
 		return false
 	}
 	_, _, flags := s.needsOf(stmts)
@@ -249,8 +249,8 @@ func (s *Session) needsCursors(stmts []effects.Statement) bool {
 // namesCursor reports whether the statements at hand, or their parameters, spell the name of a kept cursor.
 func (s *Session) namesCursor(bind []byte) bool {
 	text := s.w.text
-	if s.w.script.active {
-		text = s.w.script.text()
+	if s.w.Script.Active() {
+		text = s.w.Script.Text()
 	}
 	words := func(of string) string {
 		return " " + strings.Join(strings.FieldsFunc(strings.ToLower(of), func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }), " ") + " "
@@ -314,7 +314,7 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 	}
 	if ahead {
 		s.run(sqlCommit, role)
-		s.w.implicit = false
+		s.w.flight.Committed()
 	}
 	s.cursors.now = failed
 	if s.settleCursors(); !ahead {

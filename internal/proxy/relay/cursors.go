@@ -101,7 +101,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		s.refuse(failure.New(codeDuplicateCursor, `cursor "%s" already exists`, c.Name))
 		return true, false
 	case command.Verb == effects.CloseCursor:
-		if w := s.w; w.block && !w.snapshotTaken && !c.Returned {
+		if w := s.w; w.HasBlock() && !w.snapshotTaken && !c.Returned {
 			if !s.take(s.checkFetchedEarly()) || !s.join(q, more) {
 				return true, false
 			}
@@ -216,7 +216,7 @@ func (s *Session) describeCursor(msg []byte, kind byte, name []byte) bool {
 	for i, col := range columnsOf(description) {
 		copy(description[col.format:col.format+2], formats[max(0, min(2*i, len(formats)-2)):])
 	}
-	if w.pos += len(msg); kind == 'S' {
+	if w.Consume(len(msg)); kind == 'S' {
 		w.out.Add(describeNoParameters)
 	}
 	w.out.Add(description)
@@ -232,7 +232,8 @@ func (s *Session) executeCursor(msg, name []byte, limit int) bool {
 	}
 	command := effects.CursorCommand{Verb: effects.FetchCursor, Count: cmp.Or(max(limit, 0), effects.AllRows)}
 	if answer := s.fetch(nil, false, &c, command, noParameters); answer != nil {
-		s.w.pos, answer.tag = s.w.pos+len(msg), "SELECT"
+		s.w.Consume(len(msg))
+		answer.tag = "SELECT"
 		s.answerFetch(answer, limit)
 	}
 	return true

@@ -60,7 +60,7 @@ func (s *Session) owesProof(stmts []effects.Statement) bool {
 
 // provesAhead reports whether the prelude must tell it, since a statement that may commit comes first in its transaction.
 func (s *Session) provesAhead(stmts []effects.Statement) bool {
-	return !s.w.block && effects.AnyOf(stmts, effects.OwnTransaction) && s.owesProof(stmts)
+	return !s.w.HasBlock() && effects.AnyOf(stmts, effects.OwnTransaction) && s.owesProof(stmts)
 }
 
 // proveProxy tells it. Without that, DDL only takes as long as on a direct connection.

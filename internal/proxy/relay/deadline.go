@@ -89,10 +89,10 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.refuseSubscription(refusal)
 		}
 	case forReplies, forRoom:
-		if w.commit.Ending() && w.asked == 0 && !r.serving() {
+		if w.commit.Ending() && w.flight.Asked() == 0 && !r.serving() {
 			q.NoteWait(0) // its commit may yet be answered, and more of the request may follow
 		}
-		if s.backend != nil && w.pending > 0 && q.GivesUpReply() {
+		if s.backend != nil && w.flight.Pending() > 0 && q.GivesUpReply() {
 			s.backend.lose(nil)
 		} else if w.journal.Verifying() && q.CheckReplay(!w.clientIdle() && s.client.Buffered() == 0) == deadline.TimeOut {
 			s.fail(failure.NotReplayed(replay.TooSlow))
@@ -116,7 +116,7 @@ func (w *work) owesClient() bool { return w.owed || w.journal.Verifying() }
 
 // clientIdle reports whether the client of a replay is waiting for nothing.
 func (w *work) clientIdle() bool {
-	return !w.owed && !w.live.script.active && w.live.pos == len(w.journal.In)
+	return !w.owed && !w.live.Script.Active() && w.live.Pos() == len(w.journal.In)
 }
 
 func (s *Session) timedOut() {

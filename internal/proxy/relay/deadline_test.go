@@ -259,7 +259,7 @@ func TestTheTransactionsOfARequestShareItsTime(t *testing.T) {
 			sent := w.now
 			delay(w, c)
 			w.play(time.Second)
-			w.want("the first has committed", c.s.partlyDone, true)
+			w.want("the first has committed", c.s.request.PartlyDone(), true)
 			w.crash()
 			w.want("the answer", c.await(sent+time.Second), failure.CodeOutcomeUnknown) // a wait for a row does not count
 		})
@@ -273,7 +273,7 @@ func TestAScriptIsNotRefusedForManyBriefWaits(t *testing.T) {
 	c, rival := w.newClient(), w.newClient()
 	c.knows(text)
 	sent := w.now
-	for c.s.Receive(simpleQuery(text)); c.s.midRequest; w.play(wait) {
+	for c.s.Receive(simpleQuery(text)); c.s.request.UnderWay(); w.play(wait) {
 		rival.s.Receive(slices.Concat(simpleQuery("rollback"), simpleQuery("begin"), simpleQuery(lockRow)))
 	}
 	w.want("the answer", c.answer(), "")

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
@@ -49,7 +50,7 @@ func (s *Session) fireDeferred() {
 		return
 	}
 	if w.own |= firedDeferred; !w.inBlock() {
-		s.wrap(forTriggers) // or the server would log a warning for each of the two
+		s.wrap(block.ForTriggers) // or the server would log a warning for each of the two
 	}
 	s.run(sqlLiftLimit, exchange.Closing)
 	if !w.defersText() {
@@ -72,7 +73,7 @@ func (s *Session) heardTriggers() bool {
 
 // mayLackNotices reports whether such triggers were left to a commit whose reply has not come.
 func (w *work) mayLackNotices() bool {
-	return w.defersNotices && !w.own.has(firedDeferred) && w.pending > 0
+	return w.defersNotices && !w.own.has(firedDeferred) && w.flight.Pending() > 0
 }
 
 // leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
@@ -115,7 +116,7 @@ func (s *Session) commitNotice(msg []byte) {
 	if w.noticed += len(msg); w.noticed > maxCommitNotices {
 		msg = warnNoticesDropped.Append(nil)
 	}
-	if w.commitsQuery() {
+	if w.backendBlock.CommitsQuery() {
 		w.out.AddBeforeTag(msg)
 	} else {
 		w.out.Add(msg)

@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/bounded"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -102,7 +103,7 @@ func (r *Relay) tendDelegates() {
 			continue
 		}
 		all.list = slices.Delete(all.list, i, i+1)
-		if own.w == nil && !isWholeResult(d.reply) || own.w != nil && own.w.pending > 0 && r.now >= d.due {
+		if own.w == nil && !isWholeResult(d.reply) || own.w != nil && own.w.flight.Pending() > 0 && r.now >= d.due {
 			d.failed = true
 			d.ban()
 		}
@@ -152,11 +153,11 @@ func (d *delegate) answer() bool {
 	w.values.Skip()
 	w.out.Add(d.reply[:len(d.reply)-len(readyAndIdle)])
 	if !w.journal.Verifying() {
-		s.carried.NoteMessage(wire.Execute, w.skip)
+		s.carried.NoteMessage(wire.Execute, w.Skips())
 	}
 	if read.bind == nil {
-		s.startQuery(read.request)
-		w.script.stop()
+		s.w.StartScript(script.Of(read.request))
+		w.Script.Stop()
 		return true
 	}
 	if read.st == nil {
@@ -164,7 +165,8 @@ func (d *delegate) answer() bool {
 		s.statements.Put("", read.st)
 	}
 	w.portals.put(nil, portal{st: read.st, query: read.query, delegated: read.bind})
-	w.pos, w.executing = w.pos+len(read.request)-len(syncMessage), read.st
+	w.Consume(len(read.request) - len(syncMessage))
+	w.executing = read.st
 	return true
 }
 

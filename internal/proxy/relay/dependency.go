@@ -15,7 +15,7 @@ import (
 // inContext adds what the session knows of a statement.
 func (s *Session) inContext(st *effects.Statement) tenure.Statement {
 	w := s.w
-	c := tenure.Statement{Statement: st, Body: s.executes(st), InBlock: w.block}
+	c := tenure.Statement{Statement: st, Body: s.executes(st), InBlock: w.HasBlock()}
 	c.Unknown = s.unseen(c.Runs())
 	c.MeetsOwnDDL = w.flags&effects.Schema != 0 && (w.schema.untold || st.Kind == effects.Execute || w.query == nil || w.query.DependsOn(&w.schema.changes))
 	return c
@@ -40,7 +40,7 @@ func (s *Session) noteDependency(st *effects.Statement) {
 func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
 	w := s.w
 	w.tenure.RestOn(on, tables, s.r.surelySeen())
-	if !w.block || on == effects.OnOwnRows {
+	if !w.HasBlock() || on == effects.OnOwnRows {
 		return
 	}
 	if s.r.forecast.Watch(&w.resting, s.class.Database, w.query, tables); on == effects.OnChance || tables == nil {
@@ -57,7 +57,7 @@ func (r *Relay) surelySeen() control.LSN {
 func (s *Session) takeSight(next *effects.Statement) probe.Facts {
 	w := s.w
 	w.tenure.Sees(s.r.surelySeen())
-	if w.block && w.status != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || effects.TakesSnapshot(next)) {
+	if w.HasBlock() && w.Status() != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || effects.TakesSnapshot(next)) {
 		return probe.Snapshot
 	}
 	return 0

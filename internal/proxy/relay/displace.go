@@ -50,7 +50,7 @@ func (s *Session) mayBeTakenBack() bool {
 	const lasting = effects.SeesTimeout | effects.Holds | effects.Opaque | effects.Schema
 	w := s.w
 	return s.rollbackUndoesAll() && w.flags&lasting == 0 && w.basis.Locks() == replay.Unlocked && !w.journal.Dropped() && !w.journal.Verifying() &&
-		!w.copying && (!w.journal.Told() || !w.displacement.showsData)
+		!w.flight.Copying() && (!w.journal.Told() || !w.displacement.showsData)
 }
 
 // mayMakeWay reports whether the backend is working for one client, who could start over.
@@ -60,7 +60,7 @@ func (b *Backend) mayMakeWay() bool {
 	}
 	s := b.users[0]
 	w := s.w
-	return s.isClients() && s.told != nil && !s.partlyDone && !s.locks.Any() && !endsWaits(w.first) &&
+	return s.isClients() && s.told != nil && !s.request.PartlyDone() && !s.locks.Any() && !endsWaits(w.first) &&
 		!w.seat.limited() && !w.seat.followed() && !w.cancelled() && !w.erred && s.mayBeTakenBack()
 }
 
@@ -88,7 +88,7 @@ func (s *Session) madeWay() bool {
 	if !w.displacement.signalled || !s.mayBeTakenBack() {
 		return false
 	}
-	if w.respite.owe(); w.block {
+	if w.respite.owe(); w.HasBlock() {
 		w.endBlockBy(errDisplaced) // which counts only if it does not run again after all
 	}
 	return true

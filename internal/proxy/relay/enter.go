@@ -16,15 +16,15 @@ import (
 // parked or the request has failed.
 func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
 	r, w := s.r, s.w
-	if w.lost != nil {
-		s.raise(w.lost)
+	if w.lost.Cause() != nil {
+		s.raise(w.lost.Cause())
 		return false
 	}
 	if w.dead() {
 		w.surveyed, w.read, w.short = true, false, false
 	}
-	if s.doom != nil {
-		s.fail(s.doom)
+	if s.doom.Cause() != nil {
+		s.fail(s.doom.Cause())
 		return false
 	}
 	if q != nil && q != w.query {
@@ -69,7 +69,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !w.started {
 		w.started, w.sentAt, w.initial = true, r.now, cmp.Or(w.initial, s.reported())
 		w.queued = r.now - w.since
-		if s.sendAtCheckout(stmts, bind); w.status == wire.Failed {
+		if s.sendAtCheckout(stmts, bind); w.Status() == wire.Failed {
 			s.failBlock()
 			return false
 		}
@@ -84,7 +84,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	w.tenure.Entered(r.frontier.Latest.Safe)
-	if w.status != wire.Failed {
+	if w.Status() != wire.Failed {
 		w.queried = w.queried || effects.AnyQuery(stmts)
 		s.sendBeforeStatements(stmts, bind)
 	}
@@ -102,7 +102,7 @@ func (s *Session) checkRoom() step {
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.block || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
 		return true
 	}
 	s.waitAtGate()

@@ -73,7 +73,7 @@ func (b *Backend) vacate() bool {
 		return false // its node may be ahead of the fork
 	}
 	if b.tainted || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
-		return s.w == nil || !s.w.started || !s.w.read || !s.w.drain || s.w.open || s.pin != 0
+		return s.w == nil || !s.w.started || !s.w.read || !s.w.flight.Draining() || s.w.flight.Open() || s.pin != 0
 	}) {
 		return false
 	}

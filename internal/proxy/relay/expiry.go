@@ -38,11 +38,11 @@ func (s *Session) becameIdle() {
 		r.movable[s] = struct{}{}
 	}
 	switch {
-	case s.midRequest || s.hub != nil:
+	case s.request.UnderWay() || s.hub != nil:
 	case s.drained():
 		s.end(failure.Shutdown)
-	case s.doom != nil:
-		s.expireIn(doomDelay, s.doom)
+	case s.doom.Cause() != nil:
+		s.expireIn(doomDelay, s.doom.Cause())
 	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:
 		// A new worker leaves a moment to read what came while there was none.
 		s.expireIn(max(s.idleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
@@ -80,11 +80,11 @@ func (s *Session) outlastsBlock() bool {
 		return limit > 0 && now-since >= limit && !w.delta.Settled(name)
 	}
 	switch {
-	case !w.block || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
-	case !w.started && !s.midRequest && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)),
-		w.reprieve.until != 0 && now >= w.reprieve.until && !s.midRequest && s.readyAt == w.reprieve.readyAt:
+	case !w.HasBlock() || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
+	case !w.started && !s.request.UnderWay() && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)),
+		w.reprieve.until != 0 && now >= w.reprieve.until && !s.request.UnderWay() && s.readyAt == w.reprieve.readyAt:
 		s.end(errIdleInBlock)
-	case w.status != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
+	case w.Status() != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
 		s.end(errBlockTimeout)
 	}
 	return s.closed

@@ -27,15 +27,12 @@ func runsLocally(st *session.Statement, q *effects.Query) bool {
 // locally reports whether a message about st can be answered here and now.
 // Behind other messages it is cheaper to let the backend answer.
 func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
-	if len(q.Statements) == 1 && (s.w.admits(q.Statements[0].Kind) || s.w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, noParameters) {
+	if len(q.Statements) == 1 && (s.w.lost.Admits(&s.w.Client, q.Statements[0].Kind) || s.w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, noParameters) {
 		return true
 	}
-	return s.w.pending == 0 && runsLocally(st, q) &&
-		(s.w.status != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
+	return s.w.flight.Pending() == 0 && runsLocally(st, q) &&
+		(s.w.Status() != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
 }
-
-// failedOnServer reports whether the client's block has failed as it would have on a connection of its own.
-func (w *work) failedOnServer() bool { return w.status == wire.Failed && w.lost == nil }
 
 func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.ReservedPrefix)) }
 
@@ -88,7 +85,7 @@ func (s *Session) parse(msg []byte) {
 		return
 	}
 	st := s.newStatement(&draft, q, len(name) > 0, !local)
-	w.pos += len(msg)
+	w.Consume(len(msg))
 	if local {
 		s.statements.Put(string(name), st)
 		s.noteParsing(st)
@@ -169,7 +166,7 @@ func (s *Session) bind(msg []byte) {
 	}
 	values := parameters(msg)
 	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
-	if local && len(q.Statements) == 0 && w.failedOnServer() {
+	if local && len(q.Statements) == 0 && w.lost.FailedOnServer(&w.Client) {
 		s.refuse(failure.FailedBlock)
 		return
 	}
@@ -210,7 +207,7 @@ func (s *Session) bind(msg []byte) {
 			}
 		}
 	}
-	w.pos += len(msg)
+	w.Consume(len(msg))
 	bound.replayed = w.journal.Verifying()
 	if len(q.Statements) == 1 && readsItsBind(&q.Statements[0]) {
 		bound.bind = msg
@@ -230,11 +227,11 @@ func (s *Session) describe(msg []byte) {
 		s.describeStatement(msg, name)
 	} else if p := w.portals.get(name); p != nil && p.local {
 		if s.caughtUp() {
-			w.pos += len(msg)
+			w.Consume(len(msg))
 			s.answer(wire.NoData)
 		}
 	} else if (p == nil || p.delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
-		w.pos += len(msg)
+		w.Consume(len(msg))
 		s.send(msg, exchange.Client)
 	}
 }
@@ -246,17 +243,17 @@ func (s *Session) describeStatement(msg, name []byte) {
 		return
 	}
 	if s.notePrepared(q, st.Written(), len(msg)); s.locally(st, q) {
-		w.pos += len(msg)
+		w.Consume(len(msg))
 		w.out.Add(describeNoParameters)
 		s.answer(wire.NoData)
-	} else if w.failedOnServer() && (st.HasNoRows() || runsLocally(st, q)) { // a backend that lacks it could not prepare it now
+	} else if w.lost.FailedOnServer(&w.Client) && (st.HasNoRows() || runsLocally(st, q)) { // a backend that lacks it could not prepare it now
 		if s.caughtUp() {
-			w.pos += len(msg)
+			w.Consume(len(msg))
 			w.out.Add(wire.End(append(wire.Begin(nil, wire.ParameterDescription), st.Types...), 0))
 			s.answer(wire.NoData)
 		}
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
-		w.pos += len(msg)
+		w.Consume(len(msg))
 		if e := s.send(s.r.named(wire.Describe, 'S', alias), exchange.Client); st.Columns != nil {
 			e.reads, e.st, e.name = exchange.FirstColumns, st, alias
 		}
@@ -280,12 +277,12 @@ func (s *Session) execute(msg []byte) {
 		stmts, bound = p.query.Statements, *p
 		if len(stmts) == 0 && p.local {
 			if s.caughtUp() {
-				w.pos += len(msg)
+				w.Consume(len(msg))
 				s.answer(wire.EmptyQueryResponse)
 			}
 			return
 		}
-		if p.delegated != nil && w.lost == nil {
+		if p.delegated != nil && w.lost.Cause() == nil {
 			s.executeAgain(msg)
 			return
 		}
@@ -296,13 +293,13 @@ func (s *Session) execute(msg []byte) {
 		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
 		if handled, done := s.cursorCommand(p.query, stmts, false, p, limit); handled {
 			if done {
-				w.pos += len(msg)
+				w.Consume(len(msg))
 			}
 			return
 		}
 		if handled, done := s.command(p.query, stmts, false); handled {
 			if done {
-				w.pos += len(msg)
+				w.Consume(len(msg))
 				p.done = !endsBlock(&stmts[0]) // which a replay runs again, without a new Bind
 			}
 			return
@@ -320,7 +317,7 @@ func (s *Session) execute(msg []byte) {
 	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
 		return
 	}
-	w.pos += len(msg)
+	w.Consume(len(msg))
 	s.putBackBefore(stmts, false)
 	s.noteRun(stmts, bound.bind)
 	e := s.send(msg, exchange.Client)
@@ -359,11 +356,11 @@ func (s *Session) closeObject(msg []byte) {
 		return
 	}
 	// A portal may also be a cursor, which only the backend knows.
-	remote := w.pending > 0 || kind == 'P' && (w.started || s.pin != 0 && !w.dead())
+	remote := w.flight.Pending() > 0 || kind == 'P' && (w.started || s.pin != 0 && !w.dead())
 	if remote && !s.enter(nil, nil, nil) {
 		return
 	}
-	w.pos += len(msg)
+	w.Consume(len(msg))
 	switch {
 	case remote && kind == 'P':
 		s.send(msg, exchange.Client)

@@ -20,8 +20,8 @@ func TestABlockThatIsKnownToHaveFailedNeverLooksOpenAgain(t *testing.T) {
 		w.play(w.relay.cfg.Hold / 10)
 		sent := w.now
 		c.s.Receive(request)
-		if code := c.await(sent); code == "" || c.s.w.reportedStatus() != wire.Failed {
-			t.Errorf("%q got %q, and the status %c", request, code, c.s.w.reportedStatus())
+		if code := c.await(sent); code == "" || c.s.w.lost.Status(&c.s.w.Client) != wire.Failed {
+			t.Errorf("%q got %q, and the status %c", request, code, c.s.w.lost.Status(&c.s.w.Client))
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package relay
 
 var protocolFates = []fated{
-	{byItsParts, `Session: eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; cursor: script; portals: unnamed;
+	{byItsParts, `Session: eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; portals: unnamed;
 		txn: placing awaited live; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
 		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings; txn: madeEarlier`, ""},
-	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard doom midRequest partlyDone", ""},
+	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
 	{summedUp, "Session: statements sequences", "State untold"},
 	{summedUp, "Session: class", "Login"},
 	{summedUp, "Session: inherited", "inherited"},
@@ -12,24 +12,24 @@ var protocolFates = []fated{
 	{summedUp, "Session: toDrop; work: oversized", "cut"},
 	{summedUp, "Session: client", "torn"},
 	{endsIt, "Session: listening cursors pin unjudged", ""},
-	{summedUp, "Session: locks bereft", "doom"},
+	{summedUp, "Session: locks; Doom: bereft", "doom"},
 	{derived, "Session: r kept serial closed backend; work: index wait pumping since reserved", "they are the process's own"},
 	{derived, "Session: floor", "the successor's ticket is later than any of its commits"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
 	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns compilesAnew", "they speak of backends that are gone"},
 	{safelyLost, "Session: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "Session: place largeShape reader promptChecks migrating pinnedBefore; work: singly", "they choose among ways that are all right"},
-	{keptAsIs, "work: blockAt untold failedBefore; cursor: skip status block inherited savepoint", ""},
-	{summedUp, "work: lost", "lost"},
+	{keptAsIs, "work: blockAt; Loss: untold failedBefore; Place: skip; Client: status open inherited savepoint", ""},
+	{summedUp, "Loss: cause", "lost"},
 	{byItsParts, "work: reprieve", ""},
 	{summedUp, "work: cancelOwed cancelSent", "cancelled"},
 	{summedUp, "work: journal", "input restarts"},
-	{summedUp, "work: out; txn: owed; attempt: asked", "owed reply"},
+	{summedUp, "work: out; txn: owed; Flight: asked", "owed reply"},
 	{summedUp, "work: params; txn: initial", "standing parameters"},
-	{summedUp, "cursor: pos begin beginFx; script: active stopped msg next total; unanswered: pos status block savepoint offered; ending: closedBy atCommit", "start live"},
-	{derived, "script: malformed query analyzer spans sets counted characters", "the Query is read again"},
+	{summedUp, "Place: pos; Begin: Statement Effects; Script: active stopped msg next total; Unanswered: pos status block savepoint offered; ending: closedBy atCommit", "start live"},
+	{derived, "Script: malformed query analyzer spans sets counted characters", "the Query is read again"},
 	{summedUp, "portals: named; portal: st query bind done local fetched sent replayed delegated values plan; txn: basis", "restarts"},
-	{safelyLost, "work: lostReads; cursor: options", "they only spare a client the error of a lost transaction"},
+	{safelyLost, "Loss: onlyRead; Client: amended", "they only spare a client the error of a lost transaction"},
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
@@ -38,8 +38,8 @@ var protocolFates = []fated{
 	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged ran", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt: exposure sending
-		passed pending ahead open implicit drain copying cutShort backendBlock backendStatus own query executed foreseen snapshotTaken borrower
-		unreported toRevise rewritten shift; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
+		passed ahead cutShort backendBlock backendStatus own query executed foreseen snapshotTaken borrower
+		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
 		defersQueryText`, "they steer a run that is over"},
 	{safelyLost, "attempt: triggersMaySet cursorsMaySet", "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -53,6 +56,9 @@ func fieldOf(s *Session, field string) reflect.Value {
 			field = field.Field(0)
 		}
 		return opened(field)
+	}
+	if part, has := map[string]any{"Doom": &s.doom, "Request": &s.request, "Loss": &s.w.lost}[owner]; has {
+		return opened(reflect.ValueOf(part).Elem().FieldByName(name))
 	}
 	return opened(reflect.ValueOf(s.w).Elem().FieldByName(name))
 }
@@ -104,9 +110,10 @@ func TestKeptFieldsSurvive(t *testing.T) {
 	w.want("the scene", c.query("set app.tenant = '1'")+c.query("begin"), "")
 	old, e := c.s, &wire.Error{Code: failure.CodeSerialization, Cause: string(replay.WorkerDied)}
 	old.startup.Set("app.tenant", "2")
-	old.address, old.unknown, old.doom, old.unheard = "somewhere", []string{"app.tenant"}, e, &Unheard{Shape: "s", Start: []byte("s"), Loss: e}
-	old.midRequest, old.partlyDone = true, true
-	old.w.untold, old.w.failedBefore, old.w.skip, old.w.inherited, old.w.savepoint = true, true, true, true, &savepoint{name: "a"}
+	old.address, old.unknown, old.doom, old.unheard = "somewhere", []string{"app.tenant"}, doom.Inherited(e, nil), &dialogue.Unheard{Shape: "s", Start: []byte("s"), Loss: e}
+	old.request = dialogue.InheritedRequest(true, true)
+	old.w.cursor = dialogue.Restored(old.w.Pos(), true, block.Restored(old.w.Status(), true, true, old.w.OpenedBy(), &block.Savepoint{Name: "a"}), old.w.Script)
+	old.w.lost = block.Inherited(&old.w.Client, nil, true, true)
 	old.startKeeping()
 	c.checkpoint()
 
@@ -163,8 +170,8 @@ func fillIn(v reflect.Value, n *uint8) {
 		v.Set(reflect.ValueOf(time.UnixMicro(int64(*n))))
 	case v.Type() == reflect.TypeFor[*wire.Error]():
 		v.Set(reflect.ValueOf(&wire.Error{Message: string(rune(*n)), Cause: string(replay.WorkerDied)}))
-	case v.Type() == reflect.TypeFor[*savepoint]():
-		v.Set(reflect.ValueOf(&savepoint{string(rune(*n)), &savepoint{name: "outer"}}))
+	case v.Type() == reflect.TypeFor[*block.Savepoint]():
+		v.Set(reflect.ValueOf(&block.Savepoint{Name: string(rune(*n)), Outer: &block.Savepoint{Name: "outer"}}))
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			fillIn(v.Field(i), n)

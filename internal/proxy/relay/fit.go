@@ -90,7 +90,7 @@ func (b *Backend) loginFailedAt() time.Duration {
 // checkFit says whether statements may run on the session's backend.
 func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	w := s.w
-	if w.status == wire.Failed {
+	if w.Status() == wire.Failed {
 		return step{}
 	}
 	if !w.started && s.pin == 0 && !w.needs.noTemp && s.changesTempBuffers(stmts) {

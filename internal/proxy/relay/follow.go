@@ -45,7 +45,7 @@ func (b *Backend) mayBeFollowed() bool {
 		return false
 	}
 	s := b.users[0]
-	if s.w == nil || s.w.asked > 0 || !b.needsNothingMore(s, 0) || mayTimeOut(s) {
+	if s.w == nil || s.w.flight.Asked() > 0 || !b.needsNothingMore(s, 0) || mayTimeOut(s) {
 		return false
 	}
 	for i := range b.queue.Len() {
@@ -69,7 +69,7 @@ func mayTimeOut(s *Session) bool {
 func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	w := s.w
 	if b.cancels > 0 || b.paused || b.tainted || b.private ||
-		w.commit.Token == 0 || w.pending == 0 || from+w.pending != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
+		w.commit.Token == 0 || w.flight.Pending() == 0 || from+w.flight.Pending() != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
 		return false
 	}
 	for i := from; i < b.queue.Len(); i++ {

@@ -47,7 +47,7 @@ func TestAFatalGoesToTheSessionBehindAFinishedCommit(t *testing.T) {
 	w.down = false
 	w.want("the commit", leader.await(w.now), "")
 	w.play(time.Second)
-	w.want("the first is ended", leader.s.closed || leader.s.doom != nil, false)
+	w.want("the first is ended", leader.s.closed || leader.s.doom.Cause() != nil, false)
 	w.want("the second is ended", follower.s.closed, true)
 }
 

@@ -14,7 +14,7 @@ func (s *Session) listUnreplayable(cause replay.Cause) {
 
 // noteShown is told of each statement that has returned rows. A replay keeps no value of one whose text or objects it does not have, nor one that code makes.
 func (s *Session) noteShown(stmts []effects.Statement) {
-	if w := s.w; !w.block || w.listing.Listed() {
+	if w := s.w; !w.HasBlock() || w.listing.Listed() {
 		return
 	}
 	for i := range stmts {

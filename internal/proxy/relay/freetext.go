@@ -65,8 +65,8 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
 			continue
 		}
-		if c := &s.w.script; c.active && c.msg[0] == wire.Query {
-			own = append(own, s.statementText(c.next+i))
+		if c := &s.w.Script; c.Active() && c.Message()[0] == wire.Query {
+			own = append(own, s.statementText(c.Next()+i))
 		} else {
 			own = append(own, s.w.running())
 		}

@@ -127,5 +127,5 @@ func (s *Session) isAnyones(name string) bool {
 
 func (s *Session) checkStartup() {
 	s.send(syncMessage, exchange.Prelude)
-	s.w.drain = true
+	s.w.flight.Drain()
 }

@@ -20,7 +20,7 @@ func (s *Session) guardedBind(rewritten []byte, stmts []effects.Statement) []byt
 	if w.basis.Suspects() == "" {
 		return rewritten
 	}
-	end := w.pos + wire.Size(w.unread())
+	end := w.Pos() + wire.Size(w.unread())
 	for msg := range wire.Messages(w.journal.In[end:]) {
 		if end += len(msg); msg[0] == wire.Execute {
 			return s.w.withGuard(rewritten, boundText(w.executing), stmts, w.executing.Parsed.Lexing, end)
@@ -34,11 +34,11 @@ func (s *Session) guardedBind(rewritten []byte, stmts []effects.Statement) []byt
 
 // guardedPiece is the same for the next statements of a Query.
 func (s *Session) guardedPiece(rewritten []byte, stmts []effects.Statement) []byte {
-	if c := &s.w.script; rewritten == nil && c.sets == nil && c.msg[0] == wire.Query {
-		rewritten = withCurrvals(s, func() []byte { return s.pieceText(c.next, c.next+len(stmts)) }, stmts, s.told.Lexing)
+	if c := &s.w.Script; rewritten == nil && c.Sets() == nil && c.Message()[0] == wire.Query {
+		rewritten = withCurrvals(s, func() []byte { return s.w.Script.PieceText(c.Next(), c.Next()+len(stmts), s.told.Lexing) }, stmts, s.told.Lexing)
 	}
 	if s.w.basis.Suspects() == "" {
 		return rewritten
 	}
-	return s.w.withGuard(rewritten, s.statementText(s.w.script.next), stmts, s.told.Lexing, s.w.pos)
+	return s.w.withGuard(rewritten, s.statementText(s.w.Script.Next()), stmts, s.told.Lexing, s.w.Pos())
 }

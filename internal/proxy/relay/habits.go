@@ -38,12 +38,12 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 // onlyLooksUp reports whether the block can be run again after the statements.
 func (s *Session) onlyLooksUp(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.block || w.query == nil || w.snapshot || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
+	if !w.HasBlock() || w.query == nil || w.snapshot || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return !effects.ProvenRead(&st) && (len(st.Sets) == 0 || st.Flags&markable != 0)
 	}) {
 		return false
 	}
-	level := w.beginFx.Isolation
+	level := w.OpenedBy().Effects.Isolation
 	return level == effects.ReadCommitted || level == effects.DefaultIsolation && !s.defaultsToSnapshot(s.backend.snapshotDefault)
 }
 

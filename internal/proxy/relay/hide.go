@@ -26,11 +26,11 @@ func (s *Session) hides(stmts []effects.Statement, bind []byte) bool {
 		return false
 	}
 	st := &stmts[0]
-	switch c := &s.w.script; {
+	switch c := &s.w.Script; {
 	case st.Kind != effects.Plain || st.IsCursor || st.Flags&unsure != 0 || len(st.Sets) > 0 || st.SetsAny || st.Fetches || s.unseen(st):
 		return false
-	case c.active:
-		return c.unfinished() && st == &c.query.Statements[c.next] // and not what an EXECUTE runs
+	case c.Active():
+		return c.Unfinished() && st == &c.Query().Statements[c.Next()] // and not what an EXECUTE runs
 	}
 	return bind != nil && (len(bind) == 0 || s.runsToItsEnd(bind) && s.isRewritten(bind))
 }
@@ -51,7 +51,7 @@ func (s *Session) runsToItsEnd(bind []byte) bool {
 		switch body := wire.Body(msg); {
 		case msg[0] == wire.Describe, msg[0] == wire.Close:
 		case executed:
-			return msg[0] == wire.Sync && !s.w.block
+			return msg[0] == wire.Sync && !s.w.HasBlock()
 		case msg[0] != wire.Execute || !slices.Equal(body.String(), portal):
 			return false
 		case body.Int32() == 0:

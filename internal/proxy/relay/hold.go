@@ -117,7 +117,7 @@ func (s *Session) releaseProven() {
 	if w.out.Offered() && !s.give() {
 		return
 	}
-	if w.pending == 0 || s.client.Buffered() <= highWater {
+	if w.flight.Pending() == 0 || s.client.Buffered() <= highWater {
 		b.resume()
 	}
 	if w.wait == forSafe {

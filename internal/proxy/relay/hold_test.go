@@ -284,7 +284,7 @@ func TestAHeldReplyIsReleasedHoweverFarTheQuorumLags(t *testing.T) {
 			c.query(tellByRow)
 			began := w.now
 			c.s.Receive(encode(&pgproto3.Query{String: text}))
-			w.lagBy(lag, func() bool { return !c.s.midRequest && c.s.w == nil || c.s.w != nil && c.s.w.wait == forInput })
+			w.lagBy(lag, func() bool { return !c.s.request.UnderWay() && c.s.w == nil || c.s.w != nil && c.s.w.wait == forInput })
 			w.want(text, c.answer(), "")
 			w.want("it took at most twice the lag for each wait", w.now-began < 5*lag, true)
 		}

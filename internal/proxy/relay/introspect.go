@@ -47,7 +47,7 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	const counters = standbysUse | effects.ResetsUse | effects.Counters | effects.Flushes
 	needs, hidden, _ := s.needsOf(stmts)
 	switch {
-	case needs|hidden == 0 || s.w.status == wire.Failed || s.class.db.analyzer.Builtin():
+	case needs|hidden == 0 || s.w.Status() == wire.Failed || s.class.db.analyzer.Builtin():
 		return true
 	case hidden&effects.Channels != 0 && s.listening != nil:
 		s.refuse(errHiddenChannels)
@@ -91,14 +91,14 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 // followIntrospection comes behind statements that have just been sent.
 func (s *Session) followIntrospection(stmts []effects.Statement) {
 	w := s.w
-	if w.status == wire.Failed || effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed) {
+	if w.Status() == wire.Failed || effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed) {
 		return
 	}
 	s.followCounters(stmts)
-	if w.inBlock() || !w.script.active && !effects.AnyOf(stmts, effects.OwnTransaction) {
+	if w.inBlock() || !w.Script.Active() && !effects.AnyOf(stmts, effects.OwnTransaction) {
 		s.askWhatTextHolds()
 	}
-	if !w.inBlock() && w.script.active {
+	if !w.inBlock() && w.Script.Active() {
 		return // the epilogue is next
 	}
 	if s.relistStatements(exchange.Support); w.holdings.text.watch.ask(s, exchange.Support, false) || w.exposed != nil {

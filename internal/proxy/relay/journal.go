@@ -9,19 +9,19 @@ func (s *Session) keepJournal() {
 	s.charge()
 	w.forgetLateCancel()
 	between, dropped := !w.started && !w.journal.Verifying(), w.journal.Dropped()
-	if w.noteIfOwedNothing(); between || dropped {
-		read := w.pos
-		if !between && w.awaited.reaches(read) {
-			read = w.awaited.pos
-		}
+	if w.flight.Asked() == 0 && w.out.Len() == 0 && !w.commit.Ending() && !w.journal.Verifying() {
+		w.awaited.OwedNothing(&w.cursor)
+	}
+	if between || dropped {
+		read := w.awaited.Trim(&w.cursor, between)
 		w.journal.Trim(read)
-		w.pos, w.answeredTo, w.awaited.pos = w.pos-read, w.answeredTo-read, w.awaited.pos-read
+		w.answeredTo -= read
 	}
 	if between {
 		s.settleCursors()
 		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
 	}
-	if between || dropped && w.pending == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
+	if between || dropped && w.flight.Pending() == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
 		s.saveStatements()
 		s.statements.Forget()
 		w.out.Told = 0
@@ -30,7 +30,7 @@ func (s *Session) keepJournal() {
 
 // refersToInput reports whether input that has been read may be read again. A text is kept once it has been judged, even if no backend got it.
 func (w *work) refersToInput() bool {
-	return w.script.active || w.started || len(w.relied) > 0
+	return w.Script.Active() || w.started || len(w.relied) > 0
 }
 
 // charge drops a journal that has passed a cap, unless the attempt is sure to need it.
@@ -40,7 +40,7 @@ func (s *Session) charge() {
 	if !w.started || w.journal.Dropped() {
 		return
 	}
-	kept := w.pos + s.statements.Mark()*statementCost + len(w.checkpoint.script.msg)
+	kept := w.Pos() + s.statements.Mark()*statementCost + len(w.checkpoint.Script.Message())
 	if size := w.values.Size(); size > 0 && (w.journal.Charge(kept+size, &r.journals, r.journalCaps()) || w.journal.Verifying()) {
 		return
 	} else if size > 0 {

@@ -104,7 +104,7 @@ func (s *Session) effectsOf(st *session.Statement) *effects.Query {
 		}
 		st.Query, st.Analyzer = q, a
 	}
-	if s.w.text = text; st.SQL || s.w.script.active { // enter is not given this one
+	if s.w.text = text; st.SQL || s.w.Script.Active() { // enter is not given this one
 		s.weigh(st.Query, text)
 	}
 	return st.Query
@@ -137,8 +137,8 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	if s.unjudged != nil && !s.judgedLate() {
 		return false
 	}
-	if q != nil && w.script.active {
-		s.weigh(q, w.script.text())
+	if q != nil && w.Script.Active() {
+		s.weigh(q, w.Script.Text())
 	} else if q != nil {
 		s.weigh(q, w.text)
 	}
@@ -159,7 +159,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.read && !w.replica && w.distrust:
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
-	case w.attempts > 0 && w.pos <= w.live.pos && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
+	case w.attempts > 0 && w.Pos() <= w.live.Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
 		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
@@ -169,7 +169,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 // weigh notes that the attempt relies on an analysis, and asks for a refresh if there is a reason to doubt it.
 func (s *Session) weigh(q *effects.Query, text []byte) {
 	w, db := s.w, s.class.db
-	if here := [2]int{w.pos, w.script.next}; here != w.refreshFor {
+	if here := [2]int{w.Pos(), w.Script.Next()}; here != w.refreshFor {
 		w.refresh, w.refreshFor = 0, here
 	}
 	if !q.UsesCatalog() || !db.loaded {
@@ -187,7 +187,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		w.distrust = w.distrust || !w.replica && w.runsCode(q)
 	}
 	// No lock keeps a function as it is, and only a marker can tell afterwards whether it wrote.
-	if s.backend != nil && !w.replica && !w.block && w.runsCode(q) {
+	if s.backend != nil && !w.replica && !w.HasBlock() && w.runsCode(q) {
 		w.distrust = true
 	}
 	if !w.surveyed && db.replicas.Have.Outdated(db.analyzer, q) {
@@ -226,7 +226,7 @@ func (w *work) rely(on relied) {
 			return
 		}
 	}
-	if w.relied == nil || w.journal.Dropped() && w.pending == 0 { // then nothing else keeps its input
+	if w.relied == nil || w.journal.Dropped() && w.flight.Pending() == 0 { // then nothing else keeps its input
 		w.relied = w.reliedRoom[:0]
 	} else if len(w.relied) == mostRelied {
 		w.relied = slices.Delete(w.relied, 0, mostRelied/2) // they have most likely been judged again by now
@@ -244,7 +244,7 @@ func (s *Session) judgedAgain() bool {
 	if w.refreshAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
 		w.refreshAfter = db.refreshes.Request(db.changing)
 	}
-	if w.owesRefresh && w.backendStatus == wire.Idle && !w.open { // until then it may have locked a catalog
+	if w.owesRefresh && w.backendStatus == wire.Idle && !w.flight.Open() { // until then it may have locked a catalog
 		if w.owesRefresh = false; !w.commit.Failed() && r.serving() {
 			s.needRefresh(db.refreshes.Next())
 		}
@@ -353,7 +353,7 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	if !harmless {
 		s.noteLate(more)
 	}
-	committed := w.commit.ByItself() || w.backendStatus == wire.Idle && !w.open && !w.commit.Failed() && w.flags&markable != 0
+	committed := w.commit.ByItself() || w.backendStatus == wire.Idle && !w.flight.Open() && !w.commit.Failed() && w.flags&markable != 0
 	switch {
 	case leaves && (w.seat.shared() || w.seat.followed()):
 		b.lose(nil) // what it left cannot be told from what the others did, and they must not use it

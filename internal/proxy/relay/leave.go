@@ -17,7 +17,7 @@ func (s *Session) Closed() {
 		return
 	}
 	w := s.w
-	whole := w.pos
+	whole := w.Pos()
 	for msg := range wire.Messages(w.unread()) {
 		whole += len(msg)
 	}
@@ -38,12 +38,12 @@ func (s *Session) mayYetCommit() bool {
 		at = &w.live
 	}
 	mayWrite := !w.started || w.flags&markable != 0
-	if !w.read && (mayWrite && (!at.block || w.commit.Ending()) || at.script.unfinished()) {
+	if !w.read && (mayWrite && (!at.HasBlock() || w.commit.Ending()) || at.Script.Unfinished()) {
 		return true
 	}
 	// What is under way is a read, or will be rolled back.
-	inRead := w.read && !at.script.active
-	for msg := range wire.Messages(w.journal.In[at.pos:]) {
+	inRead := w.read && !at.Script.Active()
+	for msg := range wire.Messages(w.journal.In[at.Pos():]) {
 		switch kind := msg[0]; {
 		case kind == wire.Sync:
 			inRead = false

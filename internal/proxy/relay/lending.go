@@ -69,7 +69,7 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 // lendNeeds comes between enter and the statements. bind is their Bind, if they
 // have one. If it returns false, the session is parked or the request has failed.
 func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
-	if s.w.status == wire.Failed {
+	if s.w.Status() == wire.Failed {
 		return true
 	}
 	needs, hidden, flags := s.needsOf(stmts)

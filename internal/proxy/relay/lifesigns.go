@@ -85,7 +85,7 @@ func (b *Backend) answeredPing(sent byte) {
 func (s *Session) heardFromLocks() bool {
 	b := s.backend
 	switch {
-	case !s.locks.Any() && s.pin&(session.AdvisoryLocks|session.Unnamed) == 0, s.partlyDone:
+	case !s.locks.Any() && s.pin&(session.AdvisoryLocks|session.Unnamed) == 0, s.request.PartlyDone():
 		return true
 	case s.locks.Claim() != nil: // its claim has a time limit
 	case b == nil, b.life.AliveAt(s.w.clock.Began()):

@@ -23,9 +23,9 @@ func (s *Session) skipOversized(n int, why *wire.Error) []byte {
 	rest := w.unread()
 	var standIn []byte
 	switch kind := rest[0]; {
-	case !w.copying && (kind == wire.Query || kind == wire.FunctionCall):
+	case !w.flight.Copying() && (kind == wire.Query || kind == wire.FunctionCall):
 		standIn = wire.Begin(nil, oversizedSimple)
-	case !w.copying && (kind == wire.Parse || kind == wire.Bind):
+	case !w.flight.Copying() && (kind == wire.Parse || kind == wire.Bind):
 		standIn = wire.Begin(nil, oversizedExtended)
 	default:
 		s.end(why)
@@ -33,7 +33,7 @@ func (s *Session) skipOversized(n int, why *wire.Error) []byte {
 	}
 	arrived := min(n, len(rest))
 	s.toDrop, w.oversized = n-arrived, why
-	w.journal.In = slices.Concat(w.journal.In[:w.pos], standIn, rest[arrived:])
+	w.journal.In = slices.Concat(w.journal.In[:w.Pos()], standIn, rest[arrived:])
 	return standIn
 }
 

@@ -292,8 +292,8 @@ func (h *hub) broadcast(msg []byte) {
 // missNotifications ends a listener, without cutting into a request.
 func (s *Session) missNotifications() {
 	s.stopListening()
-	if s.doom, s.bereft = errMissedNotifications, true; s.w == nil {
-		s.end(s.doom)
+	if s.doom.MissNotifications(errMissedNotifications); s.w == nil {
+		s.end(s.doom.Cause())
 	}
 }
 
@@ -358,8 +358,8 @@ func (h *hub) fail() {
 			continue
 		}
 		switch w.s.stopListening(); {
-		case w.s.doom != nil:
-			w.s.fail(w.s.doom)
+		case w.s.doom.Cause() != nil:
+			w.s.fail(w.s.doom.Cause())
 		case h.session.told != nil, w.s.class.User != h.session.class.User, h.failure != nil && h.failure.Code == failure.CodeNoPrimary && !h.r.serving():
 			w.wake() // it has missed nothing, and starts another hub
 		default:

@@ -47,13 +47,13 @@ func (s *Session) noteLocksShown() {
 			s.r.forecast.Count(&w.listing, s.class.Database, w.query, lost.Message)
 		}
 	}
-	w.tenure.Shown(&w.basis, s.r.view.Epoch, w.status == wire.Failed && w.out.Len() == 0, &w.delta)
+	w.tenure.Shown(&w.basis, s.r.view.Epoch, w.Status() == wire.Failed && w.out.Len() == 0, &w.delta)
 }
 
 // doubtLocks follows the loss of the backend.
 func (s *Session) doubtLocks() {
 	if w := s.w; w.basis.Doubt(w.asRun()) {
-		errorLost := w.asked > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
+		errorLost := w.flight.Asked() > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.tenure.Lost(errorLost, &w.delta)
 		s.r.replays.Add(s, s.firstRun())
 	}
@@ -74,7 +74,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return !w.journal.Verifying()
 	case !r.frontier.Latest.Replaying, s.goesFirst():
 		return false
-	case !w.block && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
+	case !w.HasBlock() && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
 		return false
 	case w.clock.Began() != 0 && r.replays.Yield():
 		r.frontier.Ticket()

@@ -126,10 +126,10 @@ func (r *Relay) dropReloaded(c *class) {
 // A hub listens for other roles too, and stays unless all must go.
 func (r *Relay) endClass(c *class, cause *wire.Error, all bool) {
 	for _, s := range r.sessions {
-		if s.class != c || s.doom != nil || s.hub != nil && s.backend != nil && !all {
+		if s.class != c || s.doom.Cause() != nil || s.hub != nil && s.backend != nil && !all {
 			continue
 		}
-		switch s.doom = cause; {
+		switch s.doom.Seal(cause); {
 		case s.w == nil && s.hub != nil:
 			s.end(cause)
 		case s.w == nil:

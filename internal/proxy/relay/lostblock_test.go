@@ -162,7 +162,7 @@ func TestALostBlockThatOnlyReadIsChainedIfItsBeginHasAllItsOptions(t *testing.T)
 			w.failOver()
 			c.s.Receive(request("commit and chain"))
 			if w.want(text, c.outcome(), want); want == "ok T" {
-				w.want("the next block", string(c.s.w.begin.Text), begin)
+				w.want("the next block", string(c.s.w.OpenedBy().Statement.Text), begin)
 			}
 		}
 	}
@@ -177,7 +177,7 @@ func TestTheFirstRequestOfALostBlockAnswersLikeAnyOther(t *testing.T) {
 			w.want("the block", c.query(insertRow)+c.query("begin isolation level repeatable read"), "")
 			c.s.Receive(request("savepoint a"))
 			w.relay.Turn()
-			w.want("it is under way", c.s.w.asked > 0, true)
+			w.want("it is under way", c.s.w.flight.Asked() > 0, true)
 			lose(c)
 			w.want(loss+", "+protocol, c.outcome(), "ok T")
 		}

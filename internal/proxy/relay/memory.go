@@ -49,14 +49,14 @@ func (r *Relay) reserve(promised *int, size int) bool {
 // roomForMessage makes the input long enough for the large message at the cursor.
 func (s *Session) roomForMessage(size int) bool {
 	w := s.w
-	if w.pos+size <= cap(w.journal.In) {
+	if w.Pos()+size <= cap(w.journal.In) {
 		return true
 	}
 	if !s.r.reserve(&w.reserved, size) {
 		return false
 	}
 	const following = 2 * highWater // what may come before the client is paused
-	w.journal.In = append(untouched(w.pos+size+following), w.journal.In...)
+	w.journal.In = append(untouched(w.Pos()+size+following), w.journal.In...)
 	return true
 }
 
@@ -96,7 +96,7 @@ func (b *Backend) holdsWhole(size int) bool {
 	if s == nil || s.w.replica && !s.w.journal.Told() { // its client gets nothing before the end
 		return false
 	}
-	barred := s.w.block && s.w.basis.Bar(s.w.asRun()) != ""
+	barred := s.w.HasBlock() && s.w.basis.Bar(s.w.asRun()) != ""
 	switch {
 	case b.reserved > 0, barred && size < largeMessage:
 		return true
@@ -186,7 +186,7 @@ func (s *Session) weight() int {
 		n += len(l.queue) + 4*entry*len(l.channels)
 	}
 	if w := s.w; w != nil {
-		n += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.size() + entry*(w.delta.Len()+w.pending)
+		n += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.size() + entry*(w.delta.Len()+w.flight.Pending())
 	}
 	return n
 }

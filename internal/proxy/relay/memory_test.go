@@ -70,7 +70,7 @@ func TestFinishingHalfARowSendsNoTagAheadOfTheCommit(t *testing.T) {
 			w.want("a commit that no standby has", w.newClient().query(insertRow), noAnswer)
 			s.flushed = rest
 			w.wait(100 * time.Millisecond)
-			w.want("the commit waits for the row", c.s.client.Torn() && c.s.w.script.next == 3 && c.s.w.commit.Token == 0, true)
+			w.want("the commit waits for the row", c.s.client.Torn() && c.s.w.Script.Next() == 3 && c.s.w.commit.Token == 0, true)
 			w.quorumDelay = delay
 		},
 	} {

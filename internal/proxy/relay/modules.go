@@ -50,7 +50,7 @@ func (s *Session) unloaded(stmts []effects.Statement, bind []byte, begins bool) 
 // loadsTooEarly reports whether loading a module for statements would take their block's snapshot, which they do not.
 func (s *Session) loadsTooEarly(stmts []effects.Statement, bind []byte) bool {
 	w := s.w
-	return w.started && w.block && !w.queried && w.status != wire.Failed && !effects.AnyQuery(stmts) && s.unloaded(stmts, bind, false) != nil
+	return w.started && w.HasBlock() && !w.queried && w.Status() != wire.Failed && !effects.AnyQuery(stmts) && s.unloaded(stmts, bind, false) != nil
 }
 
 // noteLateModules has later blocks load such a module before they begin.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -20,7 +21,7 @@ type Moving struct {
 	Address string
 	Age     time.Duration
 	State   *session.State
-	Unheard *Unheard
+	Unheard *dialogue.Unheard
 }
 
 // BeginMoving has the relay note its sessions as they become able to move.
@@ -62,8 +63,8 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 }
 
 func (s *Session) mayMove() bool {
-	return !s.closed && s.w == nil && !s.midRequest && s.toDrop == 0 && s.told != nil &&
-		s.backend == nil && s.pin == 0 && !s.locks.Any() && s.cursors == nil && s.listening == nil && s.hub == nil && s.doom == nil && s.unjudged == nil
+	return !s.closed && s.w == nil && !s.request.UnderWay() && s.toDrop == 0 && s.told != nil &&
+		s.backend == nil && s.pin == 0 && !s.locks.Any() && s.cursors == nil && s.listening == nil && s.hub == nil && s.doom.Cause() == nil && s.unjudged == nil
 }
 
 // Arrive takes in a session from another relay, whatever the limits on clients are.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -144,7 +145,7 @@ func (s *Session) adoptStatements(listed map[string][]byte) {
 			known != nil && known.SQL && bytes.Equal(text, effects.FindPrepare(known.Text, name, lexing)) {
 			continue
 		}
-		st := &session.Statement{Text: text, Within: source, SQL: true, Parsed: s.reported(), Query: unknownCall, Made: s.r.world.Clock().UnixMicro()}
+		st := &session.Statement{Text: text, Within: source, SQL: true, Parsed: s.reported(), Query: script.UnknownCall, Made: s.r.world.Clock().UnixMicro()}
 		s.statements.Put(name, st)
 		s.keepUnderOwnName(name, st)
 	}

@@ -8,7 +8,6 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
-	"holdfast/internal/shared/wire"
 )
 
 // A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
@@ -30,26 +29,15 @@ func (s *Session) mayEndRequest() bool {
 	switch {
 	case w.journal.Verifying():
 		return true
-	case w.requestFailed():
-	case s.doom != nil && s.successWouldMislead():
-		s.end(s.doom)
+	case w.RequestFailed():
+	case !s.request.PartlyDone() && s.doom.MisleadsBySuccess(): // one that has committed is told so first, since any error would put that in doubt
+		s.end(s.doom.Cause())
 		return false
 	case !s.heardFromLocks():
 		return false
 	}
-	return w.block || s.hasNews()
+	return w.HasBlock() || s.hasNews()
 }
-
-// requestFailed reports whether the client's present request has had an error.
-func (w *work) requestFailed() bool { return w.skip || w.script.stopped }
-
-// successWouldMislead is for a session that was doomed within its request. One that has committed is told so first, since any error would put that in doubt.
-func (s *Session) successWouldMislead() bool {
-	return !s.partlyDone && (s.bereft || slices.Contains([]replay.Cause{replay.Listener, replay.AdvisoryLocks, replay.TemporaryTables, replay.UnknownState}, replay.Cause(s.doom.Cause)))
-}
-
-// inheritLoss is for a session that comes from a dead worker. Its doom, if it has one, does not show whether it listened.
-func inheritLoss(s *Session, doom *wire.Error) { s.bereft = doom != nil }
 
 // hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
 func (s *Session) hasNews() bool {
@@ -87,14 +75,14 @@ func (s *Session) droppedEarlyNews() bool {
 // have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
 func (s *Session) stillListens() bool {
 	l, w := s.listening, s.w
-	if !s.bereft && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
+	if !s.doom.Bereft() && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
 		return true
 	}
 	if w.executed && !s.caughtUp() {
 		return false
 	}
-	if s.bereft {
-		s.fail(s.doom)
+	if s.doom.Bereft() {
+		s.fail(s.doom.Cause())
 		return false
 	}
 	return s.hasNews()
@@ -102,7 +90,7 @@ func (s *Session) stillListens() bool {
 
 // listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
 func (s *Session) listenerOnlyRead() bool {
-	return (s.listening != nil || s.bereft) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
+	return (s.listening != nil || s.doom.Bereft()) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
 }
 
 // fetchNews begins a round trip for those who are waiting, unless one is under way.
@@ -141,7 +129,7 @@ func (s *Session) checkNews(elapsed time.Duration) {
 	waited := r.now - w.since
 	overdue := waited >= r.holdLimit() || s.timing().OutageOutlasts(elapsed) && waited >= r.cfg.Hold/40
 	switch {
-	case w.requestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
+	case w.RequestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
 		l.excused = true
 		s.wake()
 	case overdue:

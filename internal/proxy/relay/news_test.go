@@ -225,7 +225,7 @@ func TestAnotherDoomDoesNotHideLostNotifications(t *testing.T) {
 	hub.backend.pause()
 	early := c.repliesWithin(time.Second, "")
 	c.s.missNotifications()
-	c.s.doom = failure.Shutdown
+	c.s.doom.Seal(failure.Shutdown)
 	c.s.wake()
 	w.want("its replies", early+c.link.answers(), "IE57P01")
 }

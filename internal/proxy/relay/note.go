@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -14,8 +15,8 @@ func (s *Session) note(stmts []effects.Statement) {
 	w := s.w
 	w.executed = true
 	s.noteUse()
-	if c := &w.script; c.active && c.msg[0] == wire.Query {
-		s.noteSample(c.query, nil, nil)
+	if c := &w.Script; c.Active() && c.Message()[0] == wire.Query {
+		s.noteSample(c.Query(), nil, nil)
 	}
 	s.noteBlockReads(stmts)
 	for i := range stmts {
@@ -114,11 +115,11 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 // skips reports whether sending a statement runs nothing: a PREPARE's body waits,
 // and in a failed block it is refused, or it is ROLLBACK TO.
 func (w *work) skips(st *effects.Statement) bool {
-	return st.Kind == effects.Prepare || w.status == wire.Failed && st.Flags&effects.Unparsed == 0
+	return st.Kind == effects.Prepare || w.Status() == wire.Failed && st.Flags&effects.Unparsed == 0
 }
 
 // precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
 func precedesSnapshot(st *effects.Statement) bool {
 	return st.IsLock || st.Isolation != effects.DefaultIsolation ||
-		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(characteristics[:], set.Name) })
+		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(block.Characteristics[:], set.Name) })
 }

@@ -26,7 +26,7 @@ func (b *Backend) notified(msg []byte) {
 	case s.w != nil && s.w.holdings.text.mirror.repeats(msg):
 	case first && !r.frontier.Holds(r.now):
 		s.notified(msg)
-	case first && s.hub == nil && s.w != nil && s.w.pending > 0:
+	case first && s.hub == nil && s.w != nil && s.w.flight.Pending() > 0:
 		s.heard() // it keeps its place among the replies
 		s.notified(msg)
 	default:

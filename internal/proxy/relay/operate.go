@@ -30,7 +30,7 @@ func (s *Session) holdsUpPause() bool {
 		if other.pin&session.AdvisoryLocks != 0 {
 			long = r.cfg.Hold / 2 // or holders that take turns at a lock would let each other go on for ever
 		}
-		return other.busy() && w.asked > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
+		return other.busy() && w.flight.Asked() > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
 	})
 }
 
@@ -73,7 +73,7 @@ func (r *Relay) Kill(database string) int {
 // dismiss ends a session, after it has had the answer to anything that may have taken effect.
 func (s *Session) dismiss(e *wire.Error) {
 	if s.mayHaveCommitted() {
-		s.doom = e
+		s.doom.Seal(e)
 	} else {
 		s.end(e)
 	}
@@ -81,7 +81,7 @@ func (s *Session) dismiss(e *wire.Error) {
 
 func (s *Session) mayHaveCommitted() bool {
 	w := s.w
-	return w != nil && (w.commit.Ending() || !w.commit.Covered() && w.pending > 0 || s.partlyDone)
+	return w != nil && (w.commit.Ending() || !w.commit.Covered() && w.flight.Pending() > 0 || s.request.PartlyDone())
 }
 
 // Drain ends each session as soon as it is between transactions.

@@ -91,10 +91,10 @@ func (s *Session) deliver() bool { return s.offer(false, false) }
 // It is part of a Query's statement, and may fail. And a driver may take the tag ahead of a Sync for the commit's.
 func (s *Session) deliverAhead() bool {
 	w := s.w
-	if w.script.active {
-		return s.offer(false, w.commitsQuery())
+	if w.Script.Active() {
+		return s.offer(false, w.backendBlock.CommitsQuery())
 	}
-	return s.offer(false, !w.block && bytes.HasPrefix(w.unread(), syncMessage))
+	return s.offer(false, !w.HasBlock() && bytes.HasPrefix(w.unread(), syncMessage))
 }
 
 func (s *Session) offer(midMessage, keepTag bool) bool {
@@ -102,15 +102,15 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 		w.assumeLateDraw()
 		s.sealOutput()
 	}
-	s.locks.NoteOffered(s.w.pending == 0)
+	s.locks.NoteOffered(s.w.flight.Pending() == 0)
 	if k := s.cursors; k != nil {
 		k.offered = k.now
 	}
-	s.w.awaited.offered = s.w.savepoint
+	s.w.awaited.Offer(&s.w.cursor)
 	if s.w.tenure.Offered(); s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
 	}
-	if s.w.pending > 0 {
+	if s.w.flight.Pending() > 0 {
 		s.backend.pause() // more output would put the proof off
 	}
 	s.askProof()
@@ -129,7 +129,7 @@ func (s *Session) give() bool {
 		s.caughtUpWithClient()
 	}
 	if sent > 0 && s.serves == nil {
-		w.awaited.replied()
+		w.awaited.Replied()
 		s.charge()
 		s.noteLocksShown()
 		s.locks.NoteTold()
@@ -144,7 +144,7 @@ func (s *Session) give() bool {
 // confirmedStatements returns the mark up to which the backend has agreed to
 // the changes in the session's statements.
 func (s *Session) confirmedStatements() int {
-	if b := s.backend; b != nil && s.w.pending > 0 && b.queue.Front().s == s {
+	if b := s.backend; b != nil && s.w.flight.Pending() > 0 && b.queue.Front().s == s {
 		return int(b.queue.Front().undo)
 	}
 	return s.statements.Mark()
@@ -167,11 +167,11 @@ func (s *Session) verified() bool {
 // ready ends a request.
 func (s *Session) ready() {
 	w := s.w
-	repeated := w.journal.Verifying() && w.pos <= w.answeredTo
+	repeated := w.journal.Verifying() && w.Pos() <= w.answeredTo
 	if w.params != nil && w.journal.Verifying() && !repeated && !s.deliver() { // that catches up with the client, who can then be told
 		return
 	}
-	if w.params != nil && !w.journal.Verifying() && !w.untold { // what a lost block had set goes with its error
+	if w.params != nil && !w.journal.Verifying() && !w.lost.Untold() { // what a lost block had set goes with its error
 		s.deliver()
 		s.client.Announce(w.params.AppendChanges(nil, s.told))
 		s.told, w.params = w.params, nil
@@ -183,10 +183,10 @@ func (s *Session) ready() {
 		s.deliver()
 		s.notify()
 	}
-	if s.midRequest, s.partlyDone = false, false; !w.started {
+	if s.request.End(); !w.started {
 		w.proof, w.missed = proof{}, 0 // it may have waited for a replica, and the next request must see more
 	}
-	if s.hidesLoss() {
+	if w.lost.Hidden(&w.Client, &s.statements) {
 		w.out.Ready(wire.InBlock)
 	} else {
 		w.out.Ready(w.readyStatus())
@@ -196,7 +196,7 @@ func (s *Session) ready() {
 	}
 	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
 		w.clock.EndWait()
-		w.answeredTo = w.pos
+		w.answeredTo = w.Pos()
 		s.r.counters.Requests++
 		if w.clock.Began() > 0 {
 			s.r.counters.Latency.add(s.r.now - w.clock.Began())
@@ -216,7 +216,7 @@ func (s *Session) answer(kind byte) {
 
 // complete is answer for a command tag.
 func (s *Session) complete(tag string) {
-	s.w.completed = s.w.completed || s.w.started && !s.w.script.active
+	s.w.completed = s.w.completed || s.w.started && !s.w.Script.Active()
 	s.w.out.Complete(tag)
 	s.deliverLocal()
 }

@@ -150,7 +150,7 @@ func TestACancelThatOvertakesItsReadIsSentAgain(t *testing.T) {
 	w.want("a first read", c.query(readCount), "")
 	w.wakeDelay = map[string]time.Duration{"a": 10 * time.Millisecond, "b": 10 * time.Millisecond}
 	c.s.Receive(longQuery)
-	w.playUntil(func() bool { return c.s.w.pending > 0 })
+	w.playUntil(func() bool { return c.s.w.flight.Pending() > 0 })
 	w.relay.Cancel(c.s.key)
 	w.play(2 * longRead)
 	w.want("the answer", c.answer(), failure.CodeCanceled)

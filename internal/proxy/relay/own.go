@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -47,7 +48,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	s.notePinHabits(stmts, bind)
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
-	if w.block && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
+	if w.HasBlock() && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
 		facts = s.factsBefore(stmts)
 	}
 	if !w.tenure.PutsOffXID() {
@@ -63,7 +64,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 // open when its client is answered, and reports whether there was anything to ask.
 func (s *Session) sendAtRequestEnd() bool {
 	w := s.w
-	if !w.started || w.read || w.commit.Ending() || w.erred || w.status == wire.Failed {
+	if !w.started || w.read || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
 	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
@@ -97,7 +98,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	switch {
 	case st != nil && !commits:
 		s.closeBlock(sqlRollback)
-	case st != nil, w.wrapped(), w.backendBlock == forTriggers:
+	case st != nil, w.backendBlock.Wrapped(), w.backendBlock == block.ForTriggers:
 		if w.seat.limited() {
 			s.secureCommit()
 		}

@@ -17,7 +17,8 @@ func TestAReadIsNotToldTheParameterOfOneThatHasLeftItsStack(t *testing.T) {
 	s, b := c.s, w.relay.backends[0]
 	s.activate()
 	s.backend, b.users = b, []*Session{s}
-	s.w.started, s.w.read, s.w.drain, s.w.seat, s.w.backendStatus = true, true, true, amongReads, wire.Idle
+	s.w.started, s.w.read, s.w.seat, s.w.backendStatus = true, true, amongReads, wire.Idle
+	s.w.flight.Drain()
 	b.sendAlone(syncMessage, expect{role: exchange.Client})
 	s.send(syncMessage, exchange.Optional)
 

@@ -21,14 +21,14 @@ const stalledAfter = 2 * pool.Stall
 // mayParseLater reports whether the Parse at the cursor, of size n, need not wait for a backend.
 func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
-	return s.backend == nil && w.status != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.pos+n:], syncMessage) &&
+	return s.backend == nil && w.Status() != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.Pos()+n:], syncMessage) &&
 		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 && !q.Statements[0].ParseDraws &&
 		(w.stalled || s.r.serving() && s.class.Primary.Stuck() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
 }
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
 func (w *work) onlyPrepared() bool {
-	return w.started && w.open && w.pending == 0 && !w.inBlock() && !w.executed && !w.implicit && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.own.has(lentForSession)
+	return w.started && w.flight.Open() && w.flight.Pending() == 0 && !w.inBlock() && !w.executed && !w.flight.Implicit() && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.own.has(lentForSession)
 }
 
 // leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.
@@ -49,7 +49,7 @@ func (s *Session) leaveAfterPreparing() {
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.
 func (s *Session) leaveStalledPool() {
 	w := s.w
-	if rest := w.unread(); !w.script.active && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
+	if rest := w.unread(); !w.Script.Active() && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
 		w.stalled = true
 		s.wake()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -38,18 +39,18 @@ func (w *work) noteCompleted(e *expect, msg []byte) {
 
 // joinsPipeline comes ahead of a script's first piece. If it returns false, the session waits for earlier replies.
 func (s *Session) joinsPipeline() bool {
-	w, single := s.w, len(s.w.script.query.Statements) <= 1
+	w, single := s.w, len(s.w.Script.Query().Statements) <= 1
 	if !single {
-		w.backendBlock.move(untilSync, forQuery)
+		w.backendBlock.MeetLongerQuery()
 	}
-	if !single || !w.implicit && !w.completed || w.inBlock() || !s.hasImplicitBlocks() {
+	if !single || !w.flight.Implicit() && !w.completed || w.inBlock() || !s.hasImplicitBlocks() {
 		return true
 	}
 	if !s.caughtUp() {
 		return false
 	}
 	if w.completed {
-		s.wrap(untilSync)
+		s.wrap(block.UntilSync)
 	}
 	return true
 }
@@ -60,7 +61,7 @@ func (s *Session) comesFirst(stmts []effects.Statement) bool {
 	w := s.w
 	lent := w.delta.Any(session.Lent) && effects.AnyOf(stmts, effects.NeedsBlock|effects.OwnTransaction)
 	bound := w.executed && !w.completed && effects.AnyOf(stmts, effects.OwnTransaction) // so plans cannot be discarded in a transaction of their own
-	if w.block || w.givenAll || !lent && !bound {
+	if w.HasBlock() || w.givenAll || !lent && !bound {
 		return true
 	}
 	if !s.caughtUp() {
@@ -75,8 +76,8 @@ func (s *Session) comesFirst(stmts []effects.Statement) bool {
 
 // readyStatus is for a ReadyForQuery.
 func (w *work) readyStatus() byte {
-	if w.staysOpen() {
+	if w.backendBlock.StaysOpen() {
 		return wire.InBlock
 	}
-	return w.reportedStatus()
+	return w.lost.Status(&w.Client)
 }

@@ -41,7 +41,7 @@ func (s *Session) ask(req pool.Request) {
 	if s.timing().WaitedToPrepare() > 0 && w.clock.Began() != w.servedFor { // it is the second half of a statement
 		req.Place, req.Begun = min(req.Place, s.place), true
 	}
-	req.Begun = req.Begun || s.partlyDone || s.serves != nil || w.journal.Verifying()
+	req.Begun = req.Begun || s.request.PartlyDone() || s.serves != nil || w.journal.Verifying()
 	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != replace {
 		req.Backend = &b.Backend // see unmade.go
 	}
@@ -73,7 +73,7 @@ func (s *Session) ask(req pool.Request) {
 
 // boundAlias returns the backends' name for the statement that the message at the cursor binds, if any.
 func (s *Session) boundAlias() string {
-	if msg := wire.First(s.w.unread()); !s.w.script.active && msg != nil && msg[0] == wire.Bind {
+	if msg := wire.First(s.w.unread()); !s.w.Script.Active() && msg != nil && msg[0] == wire.Bind {
 		body := wire.Body(msg)
 		body.String()
 		if st := s.statements.Get(body.String()); st != nil {

@@ -79,7 +79,7 @@ func (b *Backend) endStack() {
 	if last == nil {
 		return
 	}
-	if w := last.w; w.drain && !w.open && !w.wrapped() && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
+	if w := last.w; w.flight.Draining() && !w.flight.Open() && !w.backendBlock.Wrapped() && (len(b.users) == 1 || !b.r.frontier.Quiet()) {
 		b.sendProbe()
 	}
 }

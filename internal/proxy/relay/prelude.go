@@ -41,7 +41,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	modules, proves, names := s.unloaded(stmts, bind, s.w.block), s.provesAhead(stmts), s.namesCaller(stmts)
+	modules, proves, names := s.unloaded(stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {
@@ -61,7 +61,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		}
 		s.claimSequences(stmts, exchange.Prelude)
 		s.run(sqlCommit, exchange.Prelude)
-		s.w.implicit, changed = false, true
+		s.w.flight.Committed()
+		changed = true
 	}
 	if borrows {
 		s.w.borrower = &stmts[0]

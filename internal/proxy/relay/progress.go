@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -82,7 +84,7 @@ type place struct {
 	status                 byte
 	begin                  []byte
 	isolation              effects.Isolation
-	savepoint              *savepoint
+	savepoint              *block.Savepoint
 }
 
 func (p *progress) append(dst []byte) []byte {
@@ -202,11 +204,11 @@ func (at *place) append(dst []byte) []byte {
 		return dst
 	}
 	dst = checkpoint.AppendUint(checkpoint.AppendBytes(dst, at.begin), int(at.isolation))
-	for sp, depth := at.savepoint, 0; sp != nil; sp, depth = sp.outer, depth+1 {
+	for sp, depth := at.savepoint, 0; sp != nil; sp, depth = sp.Outer, depth+1 {
 		if depth == maxKeptSavepoints {
-			sp = &savepoint{name: anySavepoints}
+			sp = &block.Savepoint{Name: block.AnySavepoints}
 		}
-		dst = checkpoint.AppendBytes(append(dst, 1), sp.name)
+		dst = checkpoint.AppendBytes(append(dst, 1), sp.Name)
 	}
 	return append(dst, 0)
 }
@@ -220,8 +222,8 @@ func (at *place) read(r *checkpoint.Reader) {
 		return
 	}
 	at.begin, at.isolation = r.Bytes(), effects.Isolation(r.Uint())
-	for next := &at.savepoint; r.Uint() != 0; next = &(*next).outer {
-		*next = &savepoint{name: r.Text()}
+	for next := &at.savepoint; r.Uint() != 0; next = &(*next).Outer {
+		*next = &block.Savepoint{Name: r.Text()}
 	}
 }
 
@@ -243,7 +245,7 @@ func readError(r *checkpoint.Reader) *wire.Error {
 	return &wire.Error{Severity: r.Text(), Code: r.Text(), Message: r.Text(), Detail: r.Text(), Hint: r.Text(), Routine: r.Text(), Cause: string(replay.WorkerDied)}
 }
 
-func appendUnheard(dst []byte, u *Unheard) []byte {
+func appendUnheard(dst []byte, u *dialogue.Unheard) []byte {
 	if u == nil {
 		return append(dst, 0)
 	}
@@ -251,11 +253,11 @@ func appendUnheard(dst []byte, u *Unheard) []byte {
 	return appendError(checkpoint.AppendFlags(dst, u.Alone, u.WentOn), u.Loss)
 }
 
-func readUnheard(r *checkpoint.Reader) *Unheard {
+func readUnheard(r *checkpoint.Reader) *dialogue.Unheard {
 	if r.Uint() == 0 {
 		return nil
 	}
-	u := &Unheard{Shape: r.Text(), Start: r.Bytes()}
+	u := &dialogue.Unheard{Shape: r.Text(), Start: r.Bytes()}
 	r.Flags(&u.Alone, &u.WentOn)
 	u.Loss = readError(r)
 	return u

@@ -66,7 +66,7 @@ func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects
 
 // commitAsWritten returns the client's own COMMIT in place of the proxy's, if triggers are left to it.
 func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
-	if w := s.w; own == sqlCommit && w.closedBy != nil && !w.closedBy.Chain && w.leavesDeferred() && !w.amongSeveral() {
+	if w := s.w; own == sqlCommit && w.closedBy != nil && !w.closedBy.Chain && w.leavesDeferred() && !w.Script.Several() {
 		return s.r.control(s.commandText())
 	}
 	return own
@@ -74,21 +74,21 @@ func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
 
 // hidesCommitText reports whether a COMMIT cannot go as it is written, though such a trigger may ask for it.
 func (w *work) hidesCommitText(st *effects.Statement) bool {
-	return w.defersQueryText && st.Kind == effects.Commit && w.status != wire.Failed && (st.Chain || w.amongSeveral())
+	return w.defersQueryText && st.Kind == effects.Commit && w.Status() != wire.Failed && (st.Chain || w.Script.Several())
 }
 
 // choosesIsolationAhead runs a SET TRANSACTION that begins such a Query by itself too, since what the proxy sends ahead of the whole may take
 // the block's snapshot. The server accepts the same level again after that. If it returns false, the session is parked or the request has failed.
 func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
-	w, c := s.w, &s.w.script
-	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.block || w.options == amended || w.status == wire.Failed || !startsWith(c.query, "set") {
+	w, c := s.w, &s.w.Script
+	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.HasBlock() || w.Amended() || w.Status() == wire.Failed || !startsWith(c.Query(), "set") {
 		return true
 	}
-	if !s.enter(c.query, nil, nil) {
+	if !s.enter(c.Query(), nil, nil) {
 		return false
 	}
-	first := sqltext.Split(c.text(), s.told.Lexing, nil)[0]
-	w.options.follow(st)
-	s.run(s.r.control(c.text()[first.Start:first.End]), exchange.Support)
+	first := sqltext.Split(c.Text(), s.told.Lexing, nil)[0]
+	w.FollowOptions(st)
+	s.run(s.r.control(c.Text()[first.Start:first.End]), exchange.Support)
 	return true
 }

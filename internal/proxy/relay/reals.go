@@ -80,7 +80,7 @@ func (s *Session) exactValue(name, shown string) string {
 	case s.backend != nil && s.hasRoomToPin():
 		s.w.opaque = true
 	default:
-		s.doom = failure.StateLost(replay.SessionSettings, "the setting "+name)
+		s.doom.Seal(failure.StateLost(replay.SessionSettings, "the setting "+name))
 	}
 	return shown
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
@@ -106,8 +107,8 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 			s.wake()
 		}
 		return
-	case s.pin != 0 && s.midRequest && s.partlyDone:
-		s.doom = errHoldingLost(s.pin)
+	case s.pin != 0 && s.request.UnderWay() && s.request.PartlyDone():
+		s.doom.Seal(errHoldingLost(s.pin))
 		s.setPin(0)
 		return
 	case s.pin != 0:
@@ -134,7 +135,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	if cause != nil && !aimedAtSession(cause.Code) {
 		cause = nil
-	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == toRollBack || !w.block && !w.staysOpen() || s.postponesIdleTimeout()) {
+	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()) {
 		cause = nil // the client was waiting for the proxy
 	}
 	s.resolve(b.id, cause)
@@ -144,7 +145,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 func (s *Session) mayHaveWrittenUnmarked() bool {
 	w, db := s.w, s.class.db
 	switch {
-	case !w.unmarked || w.block || w.commit.Token != 0:
+	case !w.unmarked || w.HasBlock() || w.commit.Token != 0:
 		return false
 	case w.released != nil: // it has been judged again
 		return w.flags&effects.Writes != 0
@@ -205,7 +206,7 @@ func (s *Session) freeze() {
 	if w.journal.Verifying() {
 		return // it knows what it did when the replay began
 	}
-	w.tenure.WeighPortals(&w.basis, w.journal.Told(), w.commit.Ending() && w.asked == 0)
+	w.tenure.WeighPortals(&w.basis, w.journal.Told(), w.commit.Ending() && w.flight.Asked() == 0)
 	w.live, w.owed = w.clientsPlace()
 	w.known = s.statements.Changes(w.out.Told)
 }
@@ -215,12 +216,12 @@ func (w *work) clientsPlace() (live cursor, owed bool) {
 	if w.journal.Verifying() {
 		return w.live, w.owed
 	}
-	live, owed = w.cursor, w.started && (w.asked > 0 || w.out.Len() > 0 || w.commit.Ending())
+	live, owed = w.cursor, w.started && (w.flight.Asked() > 0 || w.out.Len() > 0 || w.commit.Ending())
 	if owed {
-		live.savepoint = w.awaited.savepoint
+		live.KnowOnly(w.awaited.Savepoint())
 	}
 	if w.closedBy != nil || w.atCommit {
-		live.block = false
+		live.ReachEnd()
 	} else if w.joined > 0 {
 		live = w.checkpoint // only its first request can fail
 	}
@@ -238,11 +239,11 @@ func (s *Session) decide(killed *wire.Error) {
 	w.basis.Blame(s.r.rounds.LostAt)
 	lost := cmp.Or(killed, s.lostState())
 	action, failure := findings{
-		replyKnown: w.asked == 0 && s.backend == nil && !w.mayLackNotices() && !w.lacksChain(),
+		replyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
 		cancelled:  w.cancelled(), goesOn: w.requestGoesOn(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
 	}.rule(c)
 	s.abandon()
-	s.doom = cmp.Or(lost, s.doom)
+	s.doom.Seal(lost)
 	if w.params = w.initial; c.Phase() == replay.Proven {
 		w.out.Outlived()
 		s.inferParameters()
@@ -251,7 +252,7 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 	switch {
 	case action == replay.Acknowledge:
-		w.backendBlock = asClients
+		w.backendBlock.Yield()
 		s.conclude()
 	case c.LeftNothing() && lost == nil && s.overAnyway():
 	case failure != nil:
@@ -317,17 +318,17 @@ func (s *Session) lostState() *wire.Error {
 func (s *Session) overAnyway() bool {
 	w := s.w
 	switch {
-	case w.journal.Verifying() || w.asked > 0 || w.out.Unproven() && !w.draws.ShowsNone() || w.flags&effects.SessionLock != 0 || w.lacksChain():
+	case w.journal.Verifying() || w.flight.Asked() > 0 || w.out.Unproven() && !w.draws.ShowsNone() || w.flags&effects.SessionLock != 0 || w.LacksChain(w.closedBy, &w.delta):
 		return false
 	case w.draws.Drew() && w.out.Len() > 0 && s.unsealed(w.draws.MayShow()):
 		return false // its replies may show a value that the new primary will issue again
-	case (w.closedBy != nil || w.backendBlock == toRollBack && !w.overran) && w.commit.Failed():
+	case (w.closedBy != nil || w.backendBlock == block.ToRollBack && !w.overran) && w.commit.Failed():
 		s.loseSequences()
 		w.out.Outlived() // it was held for those values, if at all
 		s.conclude()
 	case w.closedBy != nil && w.onlyReadItsSnapshot():
 		s.conclude()
-	case w.status == wire.Failed && !w.owed && !w.delta.HasSavepoint():
+	case w.Status() == wire.Failed && !w.owed && !w.delta.HasSavepoint():
 		s.loseSequences()
 		s.endJournal()
 		s.wake()

@@ -79,7 +79,7 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 	if st.Alias == "" || db.analyzer.Builtin() || len(stmts) != 1 || !effects.TakesSnapshot(&stmts[0]) || stmts[0].Flags&effects.OwnTransaction != 0 {
 		return
 	}
-	if !s.w.block && !syncsOrRuns(name, rest) {
+	if !s.w.HasBlock() && !syncsOrRuns(name, rest) {
 		return // from PostgreSQL 18 the question would keep the batch's next statement from running outside a block
 	}
 	if node := db.reloads.of(s.backend.id.Node); s.r.now >= node.askAt {

@@ -16,8 +16,8 @@ func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
 	}
 	for _, s := range r.sessions {
 		for _, setting := range identity {
-			if name, has := s.settings.Get(setting); has && s.class.db == db && s.doom == nil && former.Has(name) {
-				if s.doom = errRoleRenamed; s.w == nil {
+			if name, has := s.settings.Get(setting); has && s.class.db == db && s.doom.Cause() == nil && former.Has(name) {
+				if s.doom.Seal(errRoleRenamed); s.w == nil {
 					s.becameIdle()
 				}
 			}

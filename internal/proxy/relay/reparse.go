@@ -68,10 +68,10 @@ func parsedUnder(st *session.Statement, name string) *string {
 // mayFollowQuery reports whether a query of the proxy's may come before st in its transaction.
 func (s *Session) mayFollowQuery(st *session.Statement) bool {
 	alone := effects.OwnTransaction
-	if !s.w.block {
+	if !s.w.HasBlock() {
 		alone |= effects.NeedsBlock // from PostgreSQL 18, an earlier statement in the batch makes a block
 	}
-	return s.w.status != wire.Failed && !slices.ContainsFunc(st.Query.Statements, func(fx effects.Statement) bool {
+	return s.w.Status() != wire.Failed && !slices.ContainsFunc(st.Query.Statements, func(fx effects.Statement) bool {
 		return fx.Flags&alone != 0 || fx.Isolation != effects.DefaultIsolation || effects.IsBare(&fx) && !s.w.snapshotTaken ||
 			fx.Kind != effects.Plain && fx.Kind != effects.Prepare && fx.Kind != effects.Execute
 	})

@@ -61,9 +61,9 @@ func (s *Session) reply(e *expect, msg []byte) {
 		s.noteUseOfLent(nil)
 	case wire.CopyInResponse:
 		if s.copiedAhead(e) || s.deliver() {
-			w.copying, w.drain = true, true
+			w.flight.BeginCopy()
 			w.journal.BeginCopy()
-			w.awaited.forget()
+			w.awaited.Forget()
 			s.wake()
 		}
 	}
@@ -164,7 +164,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		b := s.backend
 		w.draws.NoteRows()
 		w.noteReplyTo(e)
-		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.asked > 0) {
+		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
 		}
 	}
@@ -174,7 +174,8 @@ func (s *Session) notice(e *expect, msg []byte) {
 func (s *Session) failedOn(e *expect, msg []byte) {
 	w := s.w
 	code := wire.Field(msg, 'C')
-	w.copying, w.drain, w.cutShort = false, true, w.cutShort || string(code) == failure.CodeCanceled
+	w.flight.EndCopy(true)
+	w.cutShort = w.cutShort || string(code) == failure.CodeCanceled
 	switch {
 	case e.role == exchange.Epilogue:
 		w.epilogue = failed
@@ -232,11 +233,11 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.delta.Truncate(int(e.changes)) // the rest were skipped
 	if e.role == exchange.Closing {
 		// The marker's error is the commit's, and a failed commit has no tag.
-		if w.commitsQuery() {
+		if w.backendBlock.CommitsQuery() {
 			w.out.DropTag()
 		}
-		w.backendBlock = toRollBack
-	} else if w.overran && w.commitsQuery() {
+		w.backendBlock.Abort()
+	} else if w.overran && w.backendBlock.CommitsQuery() {
 		w.out.DropTag()
 	}
 	if e.role == exchange.Support {
@@ -248,26 +249,26 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	switch unkept := w.values.Failed(string(code)); {
 	case e.reads == exchange.Refusal:
-		told := s.report(s.forRequest(w.refusal))
-		if msg = told.Append(nil); w.block && !serverWouldGive(w.refusal) {
+		told := s.report(s.request.Word(w.refusal))
+		if msg = told.Append(nil); w.HasBlock() && !failure.ServerWouldGive(w.refusal) {
 			w.endBlockBy(w.refusal)
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
-		told := s.forRequest(errNotRunAgain)
+		told := s.request.Word(errNotRunAgain)
 		if msg = told.Append(nil); !s.rollbackUndoesAll() {
 			_ = s.report(told)
 		}
 	case string(code) == failure.CodeCanceled && w.displacement.signalled && !w.cancelled():
-		msg = s.report(s.forRequest(errDisplaced)).Append(nil)
+		msg = s.report(s.request.Word(errDisplaced)).Append(nil)
 	case w.targets != nil && w.targets.refusal != nil:
-		msg, w.targets.refusal = s.report(s.forRequest(w.targets.refusal)).Append(nil), nil
+		msg, w.targets.refusal = s.report(s.request.Word(w.targets.refusal)).Append(nil), nil
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error
-		msg = s.report(s.forRequest(failure.NotReplayed(unkept))).Append(nil)
+		msg = s.report(s.request.Word(failure.NotReplayed(unkept))).Append(nil)
 	case string(code) == failure.CodeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = failure.FailedBlock.Append(nil)
 	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
-		msg = s.report(s.forRequest(errSequenceLost)).Append(nil)
+		msg = s.report(s.request.Word(errSequenceLost)).Append(nil)
 	case e.sent == wire.Bind && string(code) == failure.CodeProtocol:
 		msg = s.withOwnName(msg, e.name)
 	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
@@ -284,7 +285,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.out.Add(msg)
 	w.out.KeepTag()
 	s.heard()
-	s.skipRequest(e.simple)
+	s.w.SkipRequest(e.simple)
 }
 
 func errorPosition(msg []byte) (position int, ok bool) {

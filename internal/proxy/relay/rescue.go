@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/effects"
 )
 
@@ -12,7 +13,9 @@ import (
 // rescueAfter is how long it waits for one within the share.
 const rescueAfter = time.Second
 
-func endsWaits(q *effects.Query) bool { return q != nil && (signalsBackends(q) || finishesPrepared(q)) }
+func endsWaits(q *effects.Query) bool {
+	return q != nil && (signalsBackends(q) || failure.FinishesPrepared(q))
+}
 
 func signalsBackends(q *effects.Query) bool {
 	return len(q.Statements) > 0 && (q.Statements[0].Needs|q.Statements[0].Hidden)&effects.Signals != 0
@@ -41,7 +44,7 @@ func (s *Session) rescues() bool {
 	case q == nil:
 		return s.told == nil && !s.ownsLogin()
 	}
-	return finishesPrepared(q) || !s.w.block && !slices.ContainsFunc(q.Statements, func(st effects.Statement) bool {
+	return failure.FinishesPrepared(q) || !s.w.HasBlock() && !slices.ContainsFunc(q.Statements, func(st effects.Statement) bool {
 		looks := st.Needs&effects.Owners != 0 || slices.Contains(q.Names(), "pg_prepared_xacts")
 		return st.RunsCode || st.Flags&(effects.Writes|pinning) != 0 || !st.IsSet && !looks
 	})

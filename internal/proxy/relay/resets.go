@@ -20,7 +20,7 @@ import (
 // keepsStartup reports whether statements may be sent. If not, the step must run again or the request has failed.
 func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	w := s.w
-	if s.startup.Len() == 0 || w.status == wire.Failed || s.ownsLogin() {
+	if s.startup.Len() == 0 || w.Status() == wire.Failed || s.ownsLogin() {
 		return true
 	}
 	if len(stmts) == 1 && stmts[0].IsSet && stmts[0].Flags&effects.ResetsAll != 0 && !s.mayResetAll() {

@@ -48,16 +48,16 @@ func (s *Session) setAgain(name, value string, local bool) {
 	if s.logsInWith(name, value) {
 		return // the backend has gone back to it
 	}
-	if w.snapshotTaken || !w.block && w.script.active && !w.script.unfinished() || s.class.db.analyzer.Builtin() {
+	if w.snapshotTaken || !w.HasBlock() && w.Script.Active() && !w.Script.Unfinished() || s.class.db.analyzer.Builtin() {
 		s.set(name, &value, local, exchange.Support)
 		return
 	}
 	command, exact := setCommand(name, value, local)
-	mayWait := !w.queried && !s.mayStartOver() && (w.block || w.snapshot)
+	mayWait := !w.queried && !s.mayStartOver() && (w.HasBlock() || w.snapshot)
 	switch secret := isCustom(name) && !s.class.db.analyzer.OfModule(name); {
 	case exact && !isCustom(name):
 		s.run(s.r.control(command), exchange.Support)
-	case mayWait && secret && w.block:
+	case mayWait && secret && w.HasBlock():
 		w.putOff = append(w.putOff, startupValue{name: name, value: value, local: local})
 	case mayWait && !secret && command != nil:
 		s.backend.define(name)
@@ -79,7 +79,7 @@ func (r *restoration) noteEarly(name string) {
 func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
 	switch w := s.w; {
 	case w.putOff == nil:
-	case w.status == wire.Failed:
+	case w.Status() == wire.Failed:
 		w.putOff = nil // any rollback goes by putOffAt
 	case slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !w.mayOvertake(&st, onlyParsed) }):
 		if !effects.AnyQuery(stmts) {
@@ -158,7 +158,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 	if next := s.checkFetchedEarly(); next.kind != proceed && effects.AnyQuery(stmts) {
 		return next
 	}
-	if w.early == nil || w.queried || w.status == wire.Failed {
+	if w.early == nil || w.queried || w.Status() == wire.Failed {
 		return step{}
 	}
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.

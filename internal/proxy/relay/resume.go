@@ -5,8 +5,12 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -143,18 +147,14 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if s.statements.Redo(in.untold); h.forgotDraws {
 		s.sequences = nil
 	}
-	s.midRequest, s.partlyDone, s.doom = h.midRequest, h.partlyDone, cmp.Or(h.doom, h.doomIfCommitted)
-	inheritLoss(s, h.doom)
+	s.request, s.doom = dialogue.InheritedRequest(h.midRequest, h.partlyDone), doom.Inherited(h.doom, h.doomIfCommitted)
 	s.goTo(&h.live, len(in.input), &h.times)
 	h.backlog.Restore(s.timing(), r.world, in.inputAt)
 	if h.midRequest || !h.began.IsZero() { // the latter alone if it has waited for a replay
 		s.timing().Adopt(h.midRequest)
 	}
 	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.owed, true, h.acted, h.drawn
-	w.lost, w.untold, w.failedBefore = h.lost, h.untold, h.failedBefore
-	if w.lost != nil && w.block && !w.untold {
-		w.lost = failure.Repeated(w.lost)
-	}
+	w.lost = block.Inherited(&w.Client, h.lost, h.untold, h.failedBefore)
 	h.waiting = s.park(forVerdict)
 	catchUp()
 	if !s.closed {
@@ -168,30 +168,22 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 
 // goTo takes a place in input of some length.
 func (s *Session) goTo(at *place, input int, t *times) {
-	w := s.w
-	w.cursor = cursor{skip: at.skip, status: at.status, block: at.block, inherited: at.inherited, savepoint: at.savepoint}
-	switch {
-	case !at.inScript:
-	case at.script == nil:
-		w.script = script{active: true, stopped: true, msg: emptyQuery}
-	case at.script[0] == wire.Query:
-		s.startQuery(at.script)
-	default:
-		s.startCall(at.script)
+	var running script.Script
+	if at.inScript {
+		running = script.Resumed(at.script, at.next, at.total, at.stopped)
 	}
-	if at.script != nil {
-		w.script.next, w.script.total, w.script.stopped = at.next, at.total, at.stopped
-	}
-	if w.pos = input - at.unread; at.block {
-		w.begin, w.beginFx = sqlBegin, &effects.Statement{Kind: effects.Begin, Isolation: at.isolation}
+	var begin block.Begin
+	if at.block {
+		begin = block.Begin{Statement: sqlBegin, Effects: &effects.Statement{Kind: effects.Begin, Isolation: at.isolation}}
 		if at.begin != nil {
-			w.begin = s.r.control(at.begin)
+			begin.Statement = s.r.control(at.begin)
 		}
+	}
+	client := block.Restored(at.status, at.block, at.inherited, begin, at.savepoint)
+	if s.w.cursor = dialogue.Restored(input-at.unread, at.skip, client, running); at.block {
 		s.resumeBlockClock(t)
 	}
 }
-
-var emptyQuery = wire.AppendText(nil, wire.Query, "")
 
 // judgeInherited has the backend fenced first, since it may not yet have read the commit, and has the transaction's locks.
 func (s *Session) judgeInherited(h *heir) {
@@ -242,14 +234,14 @@ func (s *Session) judgeInherited(h *heir) {
 func (s *Session) carryOn(h *heir) {
 	w, c := s.w, &s.w.commit
 	if c.GiveUp(); c.Phase() == replay.Void {
-		s.doom = h.doom
+		s.doom.Acquit(h.doom)
 	}
 	if h.crashes >= maxCrashes {
 		h.refusal = errCrashes
 	}
 	found := findings{replyKnown: h.replied, goesOn: h.goesOn || w.requestGoesOn(), bar: h.barToRestart()}
 	if h.ran {
-		found.lost, found.cancelled, found.attempts = s.doom, h.cancelled || w.cancelled(), int(h.reruns)-1
+		found.lost, found.cancelled, found.attempts = s.doom.Cause(), h.cancelled || w.cancelled(), int(h.reruns)-1
 	}
 	switch action, failure := found.rule(c); {
 	case action == replay.Acknowledge, h.replied && h.rolledBack:
@@ -276,11 +268,13 @@ func (s *Session) replyInherited(h *heir) {
 	w := s.w
 	s.loseSequences()
 	s.keepInheritedNames(h)
-	s.partlyDone = s.partlyDone || !h.rolledBack && !h.onlyRead
+	if !h.rolledBack && !h.onlyRead {
+		s.request.TakeEffect()
+	}
 	s.sawPrimary()
 	w.out.Add(h.reply)
-	if s.deliver(); s.bereft && !s.partlyDone { // mayEndRequest would take the Query, whose text is not kept, for one that has failed
-		s.end(s.doom)
+	if s.deliver(); s.doom.Bereft() && !s.request.PartlyDone() { // mayEndRequest would take the Query, whose text is not kept, for one that has failed
+		s.end(s.doom.Cause())
 		return
 	}
 	s.leaveBlock(false)
@@ -292,7 +286,7 @@ func (s *Session) replyInherited(h *heir) {
 // keepInheritedNames is keepMade.
 func (s *Session) keepInheritedNames(h *heir) {
 	s.w.doubts.starts = h.computed // for keepComputed
-	h.giveTo(s, !s.w.commit.LeftNothing() || s.w.live.block)
+	h.giveTo(s, !s.w.commit.LeftNothing() || s.w.live.HasBlock())
 }
 
 func (s *Session) restartInherited(h *heir) {
@@ -305,7 +299,7 @@ func (s *Session) restartInherited(h *heir) {
 	w.txn, w.attempt = txn{}, attempt{}
 	w.clock.EndWait()
 	w.drawn, w.unmarked, w.sentWhole, w.recovered = h.drawn, h.unmarked, h.sentWhole || h.marked, h.unmarked // see checkTerms
-	if len(w.unread()) == 0 && !w.script.active {
+	if len(w.unread()) == 0 && !w.Script.Active() {
 		w.clock.Answered()
 		h.refusal, h.crashes, h.reruns = nil, 0, 0
 	}
@@ -318,15 +312,16 @@ func (s *Session) refusesInherited() bool {
 		return false
 	}
 	w, h := s.w, s.kept.heir
-	if w.script.active {
-		if w.script.stopped {
+	if w.Script.Active() {
+		if w.Script.Stopped() {
 			return false
 		}
-	} else if msg := wire.First(w.unread()); msg == nil || w.skip || msg[0] != wire.Parse && msg[0] != wire.Bind && msg[0] != wire.Describe && msg[0] != wire.Execute {
+	} else if msg := wire.First(w.unread()); msg == nil || w.Skips() || msg[0] != wire.Parse && msg[0] != wire.Bind && msg[0] != wire.Describe && msg[0] != wire.Execute {
 		return false
 	}
 	if refusal := h.refusal; s.caughtUp() {
-		if h.refusal, s.midRequest = nil, true; !s.raisesLoss(wire.Query) { // a request gets one error
+		h.refusal = nil
+		if s.request.Begin(); !s.raisesLoss(wire.Query) { // a request gets one error
 			s.refuse(refusal)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -223,8 +224,8 @@ func TestASuccessorThatSplitsAQueryOtherwiseNeitherSkipsNorRepeats(t *testing.T)
 	}
 
 	// The other way round, what has run as a whole must not run again in pieces.
-	done := script{active: true, next: 1, total: 1, query: analyzer(18).Analyze([]byte("begin;"+update), effects.Lexing{})}
-	if done.keepPlace(); len(done.query.Statements) != 2 || done.unfinished() {
-		t.Errorf("it goes on at statement %d of %d", done.next, len(done.query.Statements))
+	done := script.Resumed(wire.AppendText(nil, wire.Query, "begin;"+update), 1, 1, false)
+	if done.Analyzed(nil, analyzer(18).Analyze(done.Text(), effects.Lexing{})); len(done.Query().Statements) != 2 || done.Unfinished() {
+		t.Errorf("it goes on at statement %d of %d", done.Next(), len(done.Query().Statements))
 	}
 }

@@ -16,7 +16,7 @@ func sendInBlock(t *testing.T, request []byte) (*simulation, *keptClient) {
 	c := w.newClient().keep()
 	w.want("a first write", c.query(insertRow)+c.query("begin"), "")
 	c.s.Receive(request)
-	w.playUntil(func() bool { return c.s.w.pending > 0 })
+	w.playUntil(func() bool { return c.s.w.flight.Pending() > 0 })
 	c.checkpoint()
 	return w, c
 }

@@ -85,8 +85,8 @@ func (s *Session) paySchemaDebts(h *heir, done func()) {
 			analysed++
 			s.analyzeAfterLoss(&u.relied[analysed-1], u.viewpoint, h.waiting, step)
 		default:
-			if d.met && s.doom == h.doomIfCommitted && !leftState(u.relied, s.loseSequencesOf) {
-				s.doom = nil
+			if d.met && s.doom.Cause() == h.doomIfCommitted && !leftState(u.relied, s.loseSequencesOf) {
+				s.doom.Acquit(nil)
 			}
 			s.guarded(done)
 		}

@@ -43,7 +43,7 @@ func (s *Session) idleFrom(seen time.Duration) time.Duration {
 
 func (s *Session) noteIdleness(p *progress) {
 	at := s.idleFrom(s.readyAt) // zero if it is not known
-	if p.idleSince = (time.Time{}); at != 0 && !s.midRequest && (s.w == nil || len(s.w.unread()) == 0) {
+	if p.idleSince = (time.Time{}); at != 0 && !s.request.UnderWay() && (s.w == nil || len(s.w.unread()) == 0) {
 		p.idleSince = s.r.world.Clock().Add(at - s.r.world.Now())
 	}
 }
@@ -105,14 +105,14 @@ func (s *Session) followWait(elapsed time.Duration) {
 
 func (s *Session) noteTimes(t *times) {
 	r, w := s.r, s.w
-	if s.noteWaits(t); w.clock.Began() == 0 && !w.block {
+	if s.noteWaits(t); w.clock.Began() == 0 && !w.HasBlock() {
 		return
 	}
 	clock, now := r.world.Clock(), r.world.Now()
 	if w.clock.Began() != 0 {
 		t.began = clock.Add(s.adopted().began - now)
 	}
-	if w.block && w.blockAt != 0 {
+	if w.HasBlock() && w.blockAt != 0 {
 		t.blockAt = clock.Add(w.blockAt - now)
 	}
 }

@@ -32,7 +32,7 @@ func (r *Relay) newClaim(s *Session, from *Backend) *lockClaim {
 // claimLocks follows the loss of the session's backend. It reports whether the session may yet outlive that with all its locks.
 func (s *Session) claimLocks(b *Backend) bool {
 	r, w := s.r, s.w
-	if s.pin&^session.AdvisoryLocks != 0 || s.doom != nil || w != nil && w.flags&effects.Opaque != 0 {
+	if s.pin&^session.AdvisoryLocks != 0 || s.doom.Cause() != nil || w != nil && w.flags&effects.Opaque != 0 {
 		return false
 	}
 	loss, outlives := s.locks.Lose(&b.life, s.pin != 0, r.cfg.RetakeUnprovenLocks)
@@ -121,7 +121,7 @@ func (c *lockClaim) advance() {
 	r, s, deputy := c.r, c.session, c.deputy
 	switch c.Next(&r.frontier, advisory.Facts{
 		Now: r.now, Serving: r.serving(), Unproven: r.cfg.RetakeUnprovenLocks,
-		Unwanted: s.closed || s.doom != nil && !c.awaited() || deputy != nil && deputy.closed, DeputyIdle: deputy != nil && deputy.w == nil,
+		Unwanted: s.closed || s.doom.Cause() != nil && !c.awaited() || deputy != nil && deputy.closed, DeputyIdle: deputy != nil && deputy.w == nil,
 	}) {
 	case advisory.Refuse:
 		c.refuse()
@@ -200,8 +200,8 @@ func (c *lockClaim) refuse() {
 	switch {
 	case c.awaited():
 		c.resume()
-	case !s.midRequest && (s.w == nil || !s.w.started):
-		s.end(s.doom)
+	case !s.request.UnderWay() && (s.w == nil || !s.w.started):
+		s.end(s.doom.Cause())
 	case s.w != nil && s.w.wait == forPrimary:
 		s.wake()
 	}
@@ -209,8 +209,8 @@ func (c *lockClaim) refuse() {
 
 func (c *lockClaim) forfeit() {
 	s := c.session
-	if c.close(); s.doom == nil {
-		s.doom = errHoldingLost(session.AdvisoryLocks)
+	if c.close(); s.doom.Cause() == nil {
+		s.doom.Seal(errHoldingLost(session.AdvisoryLocks))
 	}
 	s.locks.Forfeit()
 	c.r.frontier.Ticket() // the fleet may wait to hear it
@@ -233,7 +233,7 @@ func (s *Session) awaitsClaim() bool {
 // maySetLocksAside reports whether the attempt is a replay that a rollback would leave with just the locks that it began with.
 func (s *Session) maySetLocksAside() bool {
 	w := s.w
-	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.block && w.epilogue == notSent && w.commit.Covered() &&
+	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.HasBlock() && w.epilogue == notSent && w.commit.Covered() &&
 		w.flags&(effects.Opaque|effects.CopyIn) == 0
 }
 

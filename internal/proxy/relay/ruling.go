@@ -44,10 +44,10 @@ func (f findings) rule(c *replay.Commit) (action replay.Action, told *wire.Error
 
 // requestGoesOn is for a frozen attempt. A request whose Sync has yet to come may.
 func (w *work) requestGoesOn() bool {
-	if w.live.script.active {
-		return w.live.script.unfinished()
+	if w.live.Script.Active() {
+		return w.live.Script.Unfinished()
 	}
-	for msg := range wire.Messages(w.journal.In[min(w.live.pos, len(w.journal.In)):]) {
+	for msg := range wire.Messages(w.journal.In[min(w.live.Pos(), len(w.journal.In)):]) {
 		if kind := msg[0]; kind == wire.Sync || kind == wire.Execute || kind == wire.Query || kind == wire.FunctionCall {
 			return kind != wire.Sync
 		}

@@ -16,7 +16,7 @@ import (
 // runsAhead reports whether the request that ends at this place in the input need not be waited for.
 func (s *Session) runsAhead(end int) bool {
 	w := s.w
-	return end < w.answeredTo && w.journal.Verifying() && w.block && w.status == wire.InBlock && !w.hadError && !w.unreported
+	return end < w.answeredTo && w.journal.Verifying() && w.HasBlock() && w.Status() == wire.InBlock && !w.hadError && !w.unreported
 }
 
 // runAhead takes the message that has just been sent for the end of the client's request.

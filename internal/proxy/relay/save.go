@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -270,7 +271,7 @@ func (s *Session) saveInput(p *progress) {
 
 func (s *Session) noteProgress(p *progress) {
 	w := s.w
-	p.midRequest, p.partlyDone, p.torn, p.cut, p.doom = s.midRequest, s.partlyDone, s.client.Torn(), s.toDrop > 0, s.doom
+	p.midRequest, p.partlyDone, p.torn, p.cut, p.doom = s.request.UnderWay(), s.request.PartlyDone(), s.client.Torn(), s.toDrop > 0, s.doom.Cause()
 	if p.doom == nil {
 		p.doom = s.heldByProcess()
 	}
@@ -281,7 +282,7 @@ func (s *Session) noteProgress(p *progress) {
 	if h := s.kept.heir; h != nil && s.readyAt == 0 {
 		p.crashes, p.reruns = h.crashes, h.reruns
 	}
-	p.active, p.cut, p.lost, p.untold, p.failedBefore = true, p.cut || w.oversized != nil, w.lost, w.untold, w.failedBefore
+	p.active, p.cut, p.lost, p.untold, p.failedBefore = true, p.cut || w.oversized != nil, w.lost.Cause(), w.lost.Untold(), w.lost.FailedBefore()
 	p.ran, p.acted, p.unmarked, p.cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
 	p.sentWhole, p.computed, p.forgotDraws = w.sentWhole, w.doubts.starts, w.forgotDraws
 	s.noteTimes(&p.times)
@@ -304,7 +305,7 @@ func (s *Session) noteProgress(p *progress) {
 	if p.restarts = (portals.empty() || portals.unnamed.done) && (!p.ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets()); p.restarts {
 		p.restarts = w.notePlace(&p.start, start, true)
 	}
-	if p.goesOn = live.script.unfinished(); !w.notePlace(&p.live, live, !p.owed && !p.restarts) {
+	if p.goesOn = live.Script.Unfinished(); !w.notePlace(&p.live, live, !p.owed && !p.restarts) {
 		p.owed = true // the script is cut short by an error
 	}
 	if w.started {
@@ -336,18 +337,18 @@ func (s *Session) heldByProcess() *wire.Error {
 
 // notePlace reports whether a successor could go on from there. It cannot without the script.
 func (w *work) notePlace(at *place, c *cursor, withScript bool) bool {
-	*at = place{unread: len(w.journal.In) - c.pos, inScript: c.script.active, skip: c.skip, block: c.block, inherited: c.inherited, status: c.status, savepoint: c.savepoint}
-	if c.block && c.begin != nil {
-		at.begin, at.isolation = c.begin.Text, c.beginFx.Isolation
+	*at = place{unread: len(w.journal.In) - c.Pos(), inScript: c.Script.Active(), skip: c.Skips(), block: c.HasBlock(), inherited: c.Chained(), status: c.Status(), savepoint: c.Savepoint()}
+	if c.HasBlock() && c.OpenedBy().Statement != nil {
+		at.begin, at.isolation = c.OpenedBy().Statement.Text, c.OpenedBy().Effects.Isolation
 	}
-	if !c.script.active {
+	if !c.Script.Active() {
 		return true
 	}
-	size := len(c.script.msg)
-	if !withScript || size > maxKeptQuery || size > maxKeptScript && c.script.next > 0 {
+	size := len(c.Script.Message())
+	if !withScript || size > maxKeptQuery || size > maxKeptScript && c.Script.Next() > 0 {
 		return false
 	}
-	at.script, at.next, at.total, at.stopped = c.script.msg, c.script.next, c.script.total, c.script.stopped
+	at.script, at.next, at.total, at.stopped = c.Script.Message(), c.Script.Next(), c.Script.Total(), c.Script.Stopped()
 	return true
 }
 
@@ -361,7 +362,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	o.proven, o.rolledBack = o.marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.uncovered
 	o.locking = k.backend != nil && !k.backend.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
 	o.replied = (o.marked && !c.Failed() && w.flags&effects.Outside == 0 || o.rolledBack && !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0)) &&
-		w.asked == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.script.unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
+		w.flight.Asked() == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= maxKeptReply && !live.Script.Unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
 	o.onlyRead = s.listenerOnlyRead()
 	if o.replied = o.replied && !k.tooLarge; o.mayCommit() || o.locking {
 		o.doubt = control.Doubt{Backend: k.backend.id, From: c.From}
@@ -381,7 +382,7 @@ func (s *Session) noteOutcome(o *transactionEnd, live *cursor) {
 	}
 	reply := append(r.keeping.scratch[:0], w.out.Bytes()...)
 	if w.closedBy != nil {
-		reply = wire.AppendText(reply, wire.CommandComplete, commandTag(!o.rolledBack))
+		reply = wire.AppendText(reply, wire.CommandComplete, block.Tag(!o.rolledBack))
 	}
 	r.keeping.scratch = k.values.AppendUntold(reply, k.slot, &s.statements, w.out.Told)
 	o.reply, o.statements = r.keeping.scratch[:len(reply)], r.keeping.scratch[len(reply):]

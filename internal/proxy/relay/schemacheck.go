@@ -51,7 +51,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
-		w.owesRefresh = w.owesRefresh || w.block && db.analyzer.Untriggered() // see sendCheck
+		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.analyzer.Untriggered() // see sendCheck
 		w.owesDomains = true
 		w.draws.NeedsCheck(st, w.read)
 	}
@@ -72,7 +72,7 @@ func (s *Session) putsOffCheck() bool {
 		return false
 	}
 	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
-	if w.block && !w.recovered && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+	if w.HasBlock() && !w.recovered && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck
 	}
@@ -86,7 +86,7 @@ const needCheckFirst = lasting | effects.ReadsSequence
 // If it returns false, the session is waiting, or has left its backend.
 func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.own.has(putOffCheck) || w.check == 0 || w.status == wire.Failed ||
+	if !w.own.has(putOffCheck) || w.check == 0 || w.Status() == wire.Failed ||
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&needCheckFirst != 0 || st.Kind == effects.Savepoint }) {
 		return true
 	}
@@ -119,9 +119,9 @@ func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[
 	if b.checks.Send(fails); fails {
 		signed, ofDomains = sqlFailingSignedSchemaCheck, sqlFailingDomainCheck
 	}
-	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.block {
+	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.HasBlock() {
 		st, args = signed, append(args, []byte(sign))
-	} else if !w.block || role != exchange.Support || s.differsInSettings() {
+	} else if !w.HasBlock() || role != exchange.Support || s.differsInSettings() {
 		if domains := b.domainsToCheck(); domains != nil {
 			st, args = ofDomains, append(args, domains...)
 		}
@@ -149,10 +149,10 @@ func (b *Backend) domainsToCheck() [][]byte {
 // short, to wait for some reply. Without a check, those ahead of it would then wait for the agent.
 func (b *Backend) checkReads() {
 	last := b.last()
-	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.drain || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
+	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.flight.Draining() || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
 		return
 	}
-	if !last.w.open {
+	if !last.w.flight.Open() {
 		last.sendCheck(sqlSchemaCheck, exchange.Optional)
 		last.send(syncMessage, exchange.Optional)
 	} else if len(b.users) > 1 {
@@ -166,11 +166,11 @@ func (b *Backend) checkReads() {
 // nobody may run behind it meanwhile. So it fails by the check, or else waits for the answer.
 func (s *Session) checkedForCommit(commits bool) bool {
 	w, b := s.w, s.backend
-	if w.owesDomains && !w.owesRefresh && !w.read && w.status != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
+	if w.owesDomains && !w.owesRefresh && !w.read && w.Status() != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
 		w.check, w.unchecked = b.checks.Next(), 0
 	}
 	switch {
-	case w.check == 0 || w.status == wire.Failed:
+	case w.check == 0 || w.Status() == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
 		s.sendCheck(sqlFailingSchemaCheck, exchange.Loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
@@ -242,7 +242,7 @@ func (b *Backend) gotCheck(msg []byte) {
 		b.r.advance(db)
 	}
 	for i := 0; i < len(b.users); i++ {
-		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.pending == 0 { // a pinned session may be idle
+		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.flight.Pending() == 0 { // a pinned session may be idle
 			if s.wake(); s.backend != b {
 				i--
 			}

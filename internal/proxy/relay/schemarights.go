@@ -50,7 +50,7 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 			declaring = append(declaring, st)
 		}
 	}
-	if s.w.status == wire.Failed {
+	if s.w.Status() == wire.Failed {
 		s.backend.plans.schemas.asked = nil // the question may have been skipped
 	}
 	if declaring == nil {

@@ -125,7 +125,7 @@ func (s *Session) noteEnd() {
 // skipsCheck has a read that is over stop waiting for its check, which is behind a slow one, and reports whether it is such a read.
 func (s *Session) skipsCheck() bool {
 	w := s.w
-	over := w.check != 0 && w.pending == 0 && w.drain && !w.open
+	over := w.check != 0 && w.flight.Pending() == 0 && w.flight.Draining() && !w.flight.Open()
 	if over && w.unchecked == 0 {
 		w.unchecked = s.class.db.refreshes.Next()
 		s.needRefresh(w.unchecked)

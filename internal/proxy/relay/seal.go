@@ -28,7 +28,7 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	w.draws.Run(st, c)
 }
 
-func (w *work) owesNoReply() bool { return w.asked == 0 && w.out.Len() == 0 }
+func (w *work) owesNoReply() bool { return w.flight.Asked() == 0 && w.out.Len() == 0 }
 
 // askWithLastValues also reads the sequences that have been drawn on, and reports whether there was anything to ask.
 func (s *Session) askWithLastValues(f probe.Facts) bool {
@@ -63,7 +63,7 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 // unsealed reports whether a failover could issue again a value that the attempt has drawn, and then hastens the round that prevents it.
 func (s *Session) unsealed(shown bool) bool {
 	r, w := s.r, s.w
-	if !w.draws.Unsealed(&r.seals, w.pending > 0) || !shown || !w.started || w.replica {
+	if !w.draws.Unsealed(&r.seals, w.flight.Pending() > 0) || !shown || !w.started || w.replica {
 		return false
 	}
 	r.seals.Hasten(&w.draws, &r.frontier)
@@ -102,7 +102,7 @@ func (r *Relay) tendSeals() {
 // assumeLateDraw has the output so far wait for the quorum, if it may show a value that no analysis knows of. What a replay only matches is not shown.
 func (w *work) assumeLateDraw() {
 	if w.draws.ShowsLate() && (w.journal.Unverified() < w.out.Len() || !w.journal.Verifying()) {
-		w.draws.AssumeLate(w.pending > 0)
+		w.draws.AssumeLate(w.flight.Pending() > 0)
 	}
 }
 

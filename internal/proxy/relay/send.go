@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/advisory"
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
@@ -23,7 +24,7 @@ const (
 
 // The proxy's own statements.
 var (
-	sqlBegin             = session.Own("BEGIN")
+	sqlBegin             = block.Plain.Statement
 	sqlNothing           = session.Own("")
 	sqlBeginPrelude      = session.Own("BEGIN ISOLATION LEVEL READ COMMITTED")
 	sqlCommit            = session.Own("COMMIT")
@@ -70,9 +71,7 @@ type expect struct {
 }
 
 // awaitsReady reports whether only a ReadyForQuery ends the replies.
-func (e *expect) awaitsReady() bool {
-	return e.sent == wire.Sync || e.sent == wire.Query || e.sent == wire.FunctionCall
-}
+func (e *expect) awaitsReady() bool { return exchange.AwaitsReady(e.sent) }
 
 // send writes a message to the session's backend, and queues what to do with
 // the replies. The result is valid until the next send.
@@ -106,15 +105,10 @@ func (s *Session) expect(kind byte, role exchange.Role) *expect {
 	s.kept.sentTo(b)
 	e := b.queue.Push()
 	*e = expect{
-		s: s, sent: kind, role: role, simple: w.script.active,
+		s: s, sent: kind, role: role, simple: w.Script.Active(),
 		undo: int32(s.statements.Mark()), changes: int32(w.delta.Len()),
 	}
-	w.pending++
-	if role == exchange.Client {
-		w.asked++
-	}
-	w.implicit = e.sent == wire.Execute || w.implicit && !e.awaitsReady()
-	if w.open = !e.awaitsReady(); e.sent == wire.Query {
+	if w.flight.Sent(kind, role); kind == wire.Query {
 		b.unnamed = nil
 	}
 	return e
@@ -133,17 +127,17 @@ func (b *Backend) sendAlone(messages []byte, e expect) {
 
 // flush asks the backend for the replies that it is keeping.
 func (s *Session) flush() {
-	if s.w.open {
+	if s.w.flight.Open() {
 		s.backend.link.Write(flushMessage)
 	}
 }
 
 // endSegment has the backend report its status, and waits for it.
 func (s *Session) endSegment() {
-	if s.w.open {
+	if s.w.flight.Open() {
 		s.send(syncMessage, exchange.Support)
 	}
-	s.w.drain = true
+	s.w.flight.Drain()
 }
 
 // sendClose drops a statement ('S') or a portal ('P').

@@ -41,7 +41,7 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 		return
 	}
 	w, pid := s.w, strconv.AppendUint(nil, uint64(s.key.PID), 10)
-	lone := !w.inBlock() && w.script.active && len(w.script.query.Statements) == 1 && !effects.AnyOf(stmts, effects.Unparsed)
+	lone := !w.inBlock() && w.Script.Active() && len(w.Script.Query().Statements) == 1 && !effects.AnyOf(stmts, effects.Unparsed)
 	if w.signed = signedOn; w.snapshotTaken || lone || effects.TakesSnapshot(&stmts[0]) {
 		s.run(sqlSign, exchange.Support, pid)
 	} else {

@@ -67,14 +67,12 @@ func readsSequence(stmts []effects.Statement) bool {
 
 // comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
 func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
-	return !w.inBlock() && !w.amongSeveral() && effects.AnyOf(stmts, effects.OwnTransaction)
+	return !w.inBlock() && !w.Script.Several() && effects.AnyOf(stmts, effects.OwnTransaction)
 }
-
-func (w *work) amongSeveral() bool { return w.script.active && len(w.script.query.Statements) > 1 }
 
 // standsAlone reports whether every version of the server will find the statement at the cursor outside a block.
 func (w *work) standsAlone() bool {
-	return !w.inBlock() && !w.amongSeveral() && (!w.executed || !w.script.active && w.holdings.statements == 1) // its own Bind
+	return !w.inBlock() && !w.Script.Several() && (!w.executed || !w.Script.Active() && w.holdings.statements == 1) // its own Bind
 }
 
 // lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.
@@ -196,7 +194,7 @@ func (s *Session) mayAdvance(oids []uint32) {
 // noteParseDraws comes ahead of statements that are to be parsed, and may never run.
 func (s *Session) noteParseDraws(stmts []effects.Statement) {
 	for i := range stmts {
-		if st := &stmts[i]; st.ParseDraws && s.w.status != wire.Failed {
+		if st := &stmts[i]; st.ParseDraws && s.w.Status() != wire.Failed {
 			s.claimSequences(stmts, exchange.Support)
 			s.noteSequences(st)
 			s.noteDraws(st)
@@ -305,7 +303,7 @@ func (s *Session) readSequences() {
 		if i < len(advanced)-1 {
 			s.send(syncMessage, exchange.Optional)
 		}
-		if !s.w.open {
+		if !s.w.flight.Open() {
 			s.borrowRoleAgain()
 		}
 		read, reads, args := sqlCurrval, exchange.SequenceValue, [][]byte{binary.BigEndian.AppendUint32(nil, oid)}
@@ -317,7 +315,7 @@ func (s *Session) readSequences() {
 		e := s.run(read, exchange.Optional, args...)
 		e.reads, e.oid = reads, oid
 	}
-	if s.w.open {
+	if s.w.flight.Open() {
 		s.send(syncMessage, exchange.Optional)
 	}
 }

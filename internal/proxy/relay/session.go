@@ -5,8 +5,11 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -51,8 +54,8 @@ type Session struct {
 
 	backend  *Backend
 	pin      session.Holdings // what ties it to its backend between transactions
-	doom     *wire.Error      // ends it at its next request
-	unheard  *Unheard
+	doom     doom.Doom
+	unheard  *dialogue.Unheard
 	unjudged *unjudged
 	hub      *hub      // set if it is the proxy's own, which listens for others
 	serves   *delegate // set if it is the proxy's own, which reads for another's block
@@ -70,7 +73,7 @@ type Session struct {
 
 	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
 
-	midRequest   bool  // the client has yet to be sent a ReadyForQuery
+	request      dialogue.Request
 	promptChecks uint8 // how many of its next schema checks may not be put off
 	migrating    bool  // its last transaction changed the schema
 
@@ -82,8 +85,6 @@ type Session struct {
 
 	compilesAnew bool // its next transaction takes no function that another session has compiled
 	pinnedBefore bool // see wouldLikeFresh
-	partlyDone   bool // the current request has committed something
-	bereft       bool // it has lost notifications, or whatever a dead worker held for it, even if its doom has come to name another cause
 }
 
 // NewSession returns a session, which does nothing until Start.
@@ -129,8 +130,8 @@ func (s *Session) Receive(p []byte) {
 		s.activate()
 	}
 	w := s.w
-	if s.timing().NoteArrival(len(p), len(w.unread())); w.copying {
-		w.pos = w.journal.TakeCopy(p, w.pos, &s.r.journals, s.r.journalCaps())
+	if s.timing().NoteArrival(len(p), len(w.unread())); w.flight.Copying() {
+		w.Reposition(w.journal.TakeCopy(p, w.Pos(), &s.r.journals, s.r.journalCaps()))
 	} else {
 		w.journal.Take(p, !w.refersToInput())
 	}
@@ -163,7 +164,7 @@ func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
-	if s.partlyDone && !aimedAtSession(e.Code) {
+	if s.request.PartlyDone() && !aimedAtSession(e.Code) {
 		s.client.Interrupt(s.report(failure.PartlyDone(e)))
 	}
 	if s.client.End(s.report(failure.WithSeverity(wire.SeverityFatal, e))) {
@@ -205,7 +206,7 @@ func (s *Session) pump() {
 	switch {
 	case s.closed:
 		s.shed()
-	case w.wait == forInput && len(w.journal.In) == 0 && w.status == wire.Idle && !w.started && !w.skip && w.lost == nil && w.portals.empty() && w.params == nil:
+	case w.wait == forInput && len(w.journal.In) == 0 && w.Status() == wire.Idle && !w.started && !w.Skips() && w.lost.Cause() == nil && w.portals.empty() && w.params == nil:
 		s.throttle()
 		s.deactivate()
 		s.keepAgain()
@@ -243,13 +244,13 @@ func (s *Session) throttle() {
 func (s *Session) step() {
 	w := s.w
 	switch {
-	case w.copying:
+	case w.flight.Copying():
 		s.copyIn()
 		return
-	case w.drain && (w.pending > 0 || s.r.signals.owes(s)):
+	case w.flight.Draining() && (w.flight.Pending() > 0 || s.r.signals.owes(s)):
 		s.park(forReplies)
 		return
-	case w.drain:
+	case w.flight.Draining():
 		s.settle()
 		return
 	}
@@ -258,7 +259,7 @@ func (s *Session) step() {
 		s.greet()
 	} else if s.refusesInherited() {
 		return
-	} else if w.script.active {
+	} else if w.Script.Active() {
 		if !s.raisesLoss(wire.Query) {
 			s.runScript()
 		}
@@ -279,7 +280,7 @@ func (s *Session) peek() []byte {
 		return rest[:n:n]
 	case n >= largeMessage && !s.roomForMessage(n):
 		return s.skipOversized(n, s.r.errNoMemory())
-	case s.w.journal.Verifying() && !s.w.copying:
+	case s.w.journal.Verifying() && !s.w.flight.Copying():
 		s.verified()
 	default:
 		s.park(forInput)
@@ -292,14 +293,14 @@ func (s *Session) handle(msg []byte) {
 	switch kind := msg[0]; {
 	case kind == wire.Terminate:
 		s.terminate()
-	case kind == wire.CopyData, kind == wire.CopyDone, kind == wire.CopyFail, w.skip && kind != wire.Sync:
-		w.pos += len(msg)
-	case s.doom != nil && !s.midRequest:
-		s.end(s.doom)
-	case w.pending == 0 && s.client.Buffered() > highWater:
+	case kind == wire.CopyData, kind == wire.CopyDone, kind == wire.CopyFail, w.Skips() && kind != wire.Sync:
+		w.Consume(len(msg))
+	case s.doom.Cause() != nil && !s.request.UnderWay():
+		s.end(s.doom.Cause())
+	case w.flight.Pending() == 0 && s.client.Buffered() > highWater:
 		s.park(forRoom)
 	default:
-		if s.midRequest = true; w.clock.Began() == 0 && !w.journal.Verifying() {
+		if s.request.Begin(); w.clock.Began() == 0 && !w.journal.Verifying() {
 			s.timing().Begin(len(w.unread()))
 		}
 		if s.awaitsDelegate(msg) {
@@ -313,16 +314,13 @@ func (s *Session) handle(msg []byte) {
 
 func (s *Session) dispatch(msg []byte) {
 	if !s.w.journal.Verifying() {
-		s.carried.NoteMessage(msg[0], s.w.skip)
+		s.carried.NoteMessage(msg[0], s.w.Skips())
 	}
 	switch msg[0] {
-	case wire.Query:
-		s.startQuery(msg)
-	case wire.FunctionCall:
-		s.startCall(msg)
+	case wire.Query, wire.FunctionCall:
+		s.w.StartScript(script.Of(msg))
 	case oversizedSimple:
-		s.w.script = script{active: true, msg: msg, malformed: s.whyOversized()}
-		s.w.pos += len(msg)
+		s.w.StartScript(script.Refused(msg, s.whyOversized()))
 	case oversizedExtended:
 		s.refuse(s.whyOversized())
 	case wire.Parse:
@@ -337,7 +335,7 @@ func (s *Session) dispatch(msg []byte) {
 		s.closeObject(msg)
 	case wire.Flush:
 		if s.sendAtRequestEnd(); s.caughtUp() && s.mayAnswer() {
-			s.w.pos += len(msg)
+			s.w.Consume(len(msg))
 			s.deliver()
 		}
 	case wire.Sync:
@@ -351,19 +349,19 @@ func (s *Session) dispatch(msg []byte) {
 func (s *Session) sync(msg []byte) {
 	w := s.w
 	switch {
-	case w.open && s.joinNext(msg):
-	case w.open && !w.block, w.wrapped(), w.joined > 0:
+	case w.flight.Open() && s.joinNext(msg):
+	case w.flight.Open() && !w.HasBlock(), w.backendBlock.Wrapped(), w.joined > 0:
 		s.commit(nil)
-	case w.open && s.runsAhead(w.pos+len(msg)):
+	case w.flight.Open() && s.runsAhead(w.Pos()+len(msg)):
 		s.sendClose('S', noStatement, exchange.Support)
 		s.runAhead()
-		w.pos += len(msg)
-	case w.open, w.pending > 0:
+		w.Consume(len(msg))
+	case w.flight.Open(), w.flight.Pending() > 0:
 		s.sendAtRequestEnd()
 		s.endSegment()
 	case s.mayAnswer() && s.mayEndRequest():
-		w.pos += len(msg)
-		w.skip, w.singly = false, max(0, w.singly-1)
+		w.ConsumeSync(len(msg))
+		w.singly = max(0, w.singly-1)
 		s.ready()
 	}
 }
@@ -371,10 +369,10 @@ func (s *Session) sync(msg []byte) {
 // caughtUp reports whether everything sent has been answered. If not, it asks
 // for the answers, and the current step will run again when they are in.
 func (s *Session) caughtUp() bool {
-	if s.w.pending == 0 {
+	if s.w.flight.Pending() == 0 {
 		return true
 	}
 	s.flush()
-	s.w.drain = true
+	s.w.flight.Drain()
 	return false
 }

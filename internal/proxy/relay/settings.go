@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
@@ -51,7 +52,7 @@ func (s *Session) eagerSettings() *eagerSettings {
 		}
 		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: hashAspects(&eager, a), schemas: uint32(schemas)}
 		s.eager.storing = hashStoring(&eager)
-		if level, has := eager.Get("default_transaction_isolation"); has && isSnapshot(level) {
+		if level, has := eager.Get("default_transaction_isolation"); has && block.IsSnapshot(level) {
 			s.eager.isolation = effects.Snapshot
 		} else if has {
 			s.eager.isolation = effects.ReadCommitted
@@ -74,7 +75,7 @@ func affectsParsing(name string) bool {
 // succeeded. SAVEPOINT has left its mark when it was sent.
 func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 	if w := s.w; st.Kind == effects.Release {
-		w.delta.Release(st.Name, sentAt, w.pending <= 1)
+		w.delta.Release(st.Name, sentAt, w.flight.Pending() <= 1)
 	} else {
 		w.delta.RollBackTo(st.Name, sentAt)
 		if w.putOffAgain(); !w.delta.Any(session.LentCursors) {
@@ -170,7 +171,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			if (set.Local || set.MayBeLocal) && (set.MayBeNull || set.Reset || resetsInCode(set, bind)) {
 				w.delta.Add(session.LocalDefault, name)
 			}
-			if st.Assigns && w.script.active && !w.block {
+			if st.Assigns && w.Script.Active() && !w.HasBlock() {
 				// The text bounds how many repeats there are.
 				w.delta.Append(kind, name)
 			} else if set.Local {
@@ -237,8 +238,8 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 // onlyReplaces reports whether the statements are SETs that make up a whole transaction.
 func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
 	w := s.w
-	return stmts[0].Assigns && w.script.active && !w.block && !w.executed &&
-		(w.script.sets != nil || len(stmts) == len(w.script.query.Statements)) &&
+	return stmts[0].Assigns && w.Script.Active() && !w.HasBlock() && !w.executed &&
+		(w.Script.Sets() != nil || len(stmts) == len(w.Script.Query().Statements)) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return !st.Assigns })
 }
 
@@ -247,7 +248,7 @@ func (s *Session) onlyReplaces(stmts []effects.Statement) bool {
 func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	w, b := s.w, s.backend
 	shows := func(st effects.Statement) bool { return st.Shows || st.Flags&effects.Unparsed != 0 }
-	if bind != nil && len(bind) == 0 && !w.block && !w.implicit && !slices.ContainsFunc(stmts, shows) {
+	if bind != nil && len(bind) == 0 && !w.HasBlock() && !w.flight.Implicit() && !slices.ContainsFunc(stmts, shows) {
 		// Nothing has run yet, and from PostgreSQL 18 a query of the proxy's would
 		// keep the rest of the batch from running outside a block.
 		return
@@ -297,7 +298,7 @@ func (s *Session) undoesStartup(st *effects.Statement) bool {
 
 // restoreStartup follows a RESET with the values from the startup packet.
 func (s *Session) restoreStartup(st *effects.Statement) {
-	if !s.undoesStartup(st) || !s.w.open && !s.w.block && !s.w.wrapped() {
+	if !s.undoesStartup(st) || !s.w.flight.Open() && !s.w.HasBlock() && !s.w.backendBlock.Wrapped() {
 		return
 	}
 	for name, value := range s.startup.All() {
@@ -362,11 +363,11 @@ func (s *Session) keepChanges(held *session.Settings) {
 			s.keepListening(c)
 		}
 	}
-	if d := w.script.sets; d != nil {
-		s.keepConstants(d.all, d.list)
+	if d := w.Script.Sets(); d != nil {
+		s.keepConstants(d.All, d.List)
 	}
 	if limit := s.r.cfg.MaxSettings; s.settings.Len() > limit && s.settings.Count() > limit {
-		s.doom = failure.Limit("the number of settings", limit)
+		s.doom.Seal(failure.Limit("the number of settings", limit))
 	}
 }
 

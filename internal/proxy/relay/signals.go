@@ -153,7 +153,7 @@ func (r *Relay) flushSignals() {
 			if err != nil && !s.client.Torn() {
 				s.warn(failure.WithSeverity(wire.SeverityWarning, failure.New(failure.CodeWarning, "could not send a signal: %v", err)))
 			}
-			if s.w.wait == forReplies && s.w.pending == 0 {
+			if s.w.wait == forReplies && s.w.flight.Pending() == 0 {
 				s.wake()
 			}
 		}
@@ -215,16 +215,16 @@ func (r *Relay) deliverSignals(signals []control.Signal, a control.Answer, done 
 func (s *Session) terminated() {
 	w, b := s.w, s.backend
 	alone := b != nil && !b.replica && len(b.users) == 1
-	acting := w != nil && (w.commit.Token != 0 || !w.commit.Covered() && (w.pending > 0 || w.commit.Ending()))
-	if s.doom = failure.Shutdown; alone && (s.pin != 0 || w != nil && w.started) {
+	acting := w != nil && (w.commit.Token != 0 || !w.commit.Covered() && (w.flight.Pending() > 0 || w.commit.Ending()))
+	if s.doom.Seal(failure.Shutdown); alone && (s.pin != 0 || w != nil && w.started) {
 		b.tainted = true
 	}
 	switch {
-	case acting && alone && w.pending > 0:
+	case acting && alone && w.flight.Pending() > 0:
 		b.lose(failure.Shutdown)
 	case acting:
 		s.r.Cancel(s.key)
-	case s.partlyDone:
+	case s.request.PartlyDone():
 		s.fail(failure.Shutdown)
 	default:
 		s.end(failure.Shutdown)
@@ -235,7 +235,7 @@ func (s *Session) terminated() {
 // That statement is the last to have run, so nothing of its transaction has committed.
 func (s *Session) endedItself(cause *wire.Error) bool {
 	w := s.w
-	if w.targets == nil || !w.targets.itself || cause == nil || cause.Code != failure.CodeAdminShutdown || w.asked == 0 || w.commit.ByItself() {
+	if w.targets == nil || !w.targets.itself || cause == nil || cause.Code != failure.CodeAdminShutdown || w.flight.Asked() == 0 || w.commit.ByItself() {
 		return false
 	}
 	if !w.out.Unproven() {

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -399,7 +400,7 @@ func (s *Session) executes(st *effects.Statement) []effects.Statement {
 	if body := bodyOf(target.Query).Statements; target.SQL || target.Query.Statements[0].Kind == effects.Plain {
 		return body
 	}
-	return unknownCall.Statements
+	return script.UnknownCall.Statements
 }
 
 // flagsOf returns what running a statement can do.
@@ -421,14 +422,14 @@ func (s *Session) definedBySQL(name string) {
 	}
 	st := &session.Statement{SQL: true, Parsed: s.reported(), Made: s.r.world.Clock().UnixMicro()}
 	s.reviseLater(st)
-	if c := &w.script; c.active {
-		if st.Text = bytes.Clone(s.pieceText(c.next-1, c.next)); w.rewritten != nil {
+	if c := &w.Script; c.Active() {
+		if st.Text = bytes.Clone(s.w.Script.PieceText(c.Next()-1, c.Next(), s.told.Lexing)); w.rewritten != nil {
 			st.Text, st.Source = w.rewritten.Text, st.Text
 		}
-		if more := len(c.text()) - len(st.Written()); more > 0 && more <= keptBuffer {
-			st.Within = bytes.Clone(c.text())
+		if more := len(c.Text()) - len(st.Written()); more > 0 && more <= keptBuffer {
+			st.Within = bytes.Clone(c.Text())
 		}
-		st.Query = &effects.Query{Shape: c.query.Shape, ShapeID: c.query.ShapeID, Statements: c.query.Statements[c.next-1 : c.next]}
+		st.Query = &effects.Query{Shape: c.Query().Shape, ShapeID: c.Query().ShapeID, Statements: c.Query().Statements[c.Next()-1 : c.Next()]}
 	} else {
 		st.Text, st.Source, st.Query = w.executing.Text, w.executing.Source, w.executing.Query
 	}

@@ -15,12 +15,12 @@ func (s *Session) survey() bool {
 	if w.first != nil {
 		w.shape = s.class.Shape(s.shapeKey(w.first))
 	}
-	v := surveyor{s: s, read: !w.block && s.told != nil && s.hub == nil && !w.misjudged, short: !w.distrust}
+	v := surveyor{s: s, read: !w.HasBlock() && s.told != nil && s.hub == nil && !w.misjudged, short: !w.distrust}
 	switch {
 	case !v.read:
-	case w.script.active:
-		v.read, v.count = w.script.next == 0, 1
-		v.add(w.script.query)
+	case w.Script.Active():
+		v.read, v.count = w.Script.Next() == 0, 1
+		v.add(w.Script.Query())
 	case !v.batch() || !v.train():
 		return false
 	}

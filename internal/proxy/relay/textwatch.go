@@ -114,10 +114,10 @@ func (t *textWatch) giveBack(s *Session, role exchange.Role) {
 // restored reports whether the client's next message may be sent. If not, the session is waiting.
 func (t *textWatch) restored(s *Session) bool {
 	w := s.w
-	if t.restore == nil || w.status == wire.Failed || w.erred {
+	if t.restore == nil || w.Status() == wire.Failed || w.erred {
 		return true
 	}
-	if w.pending == 0 {
+	if w.flight.Pending() == 0 {
 		t.giveBack(s, exchange.Support)
 	}
 	return s.caughtUp()
@@ -161,7 +161,7 @@ func (t *textWatch) gotSample(s *Session, row *wire.Reader) {
 			w.epilogue = notSent
 		}
 	case seed.Spoilt:
-		s.doom = failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
+		s.doom.Seal(failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set"))
 	}
 	w.opaque = true
 }

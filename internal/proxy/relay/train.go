@@ -29,7 +29,8 @@ func (s *Session) joinNext(sync []byte) bool {
 	s.runAhead()
 	s.r.watchStack(s.backend)
 	s.r.counters.Stacked++
-	w.joined, w.pos, w.portals = w.joined+1, w.pos+len(sync), portals{}
+	w.Consume(len(sync))
+	w.joined, w.portals = w.joined+1, portals{}
 	return true
 }
 

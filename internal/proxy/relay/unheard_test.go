@@ -43,7 +43,7 @@ func TestALostBlockLooksOpenAfterADriversLookup(t *testing.T) {
 		status byte
 	}{{"select attnotnull from pg_catalog.pg_attribute", wire.InBlock}, {insertRow, wire.Failed}} {
 		w.want(step.text, c.query(step.text), failure.CodeSerialization)
-		w.want("the status", string(c.s.w.reportedStatus()), string(step.status))
+		w.want("the status", string(c.s.w.lost.Status(&c.s.w.Client)), string(step.status))
 	}
 }
 

@@ -161,7 +161,7 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 			!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Covers(name) || get.Param != 0 })
 	}
 	w := s.w
-	return (w.inBlock() || !w.script.active) && !effects.IsBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+	return (w.inBlock() || !w.Script.Active()) && !effects.IsBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 			body := s.executes(&st)
 			return st.Kind != effects.Plain && body == nil || !blind(st) || body != nil && !blind(body[0])
@@ -172,7 +172,7 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
 	w := s.w
 	k := &w.doubts
-	if k.asked || !w.started || w.status == wire.Failed || w.erred {
+	if k.asked || !w.started || w.Status() == wire.Failed || w.erred {
 		return
 	}
 	for _, name := range s.unknownReads(next, bind) { // a cursor, for one, may have made it since
@@ -315,7 +315,7 @@ func (s *Session) keepMade() {
 			s.class.names.noteMissed(name, s.r.now)
 		case fate == session.Proven, fate == session.Unnoted, fate == session.Expected && read:
 			s.keepName(name)
-		case read || !w.commit.LeftNothing() || w.live.block: // one that was lost with its backend has left nothing, unless its client has seen it run
+		case read || !w.commit.LeftNothing() || w.live.HasBlock(): // one that was lost with its backend has left nothing, unless its client has seen it run
 			s.keepName(name)
 			s.unknown = append(s.unknown, name)
 			s.class.names.noteMissed(name, s.r.now)

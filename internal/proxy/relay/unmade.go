@@ -55,7 +55,7 @@ func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []
 func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 	w, home := s.w, s.hiddenOn
 	for _, read := range s.unaskedReads(stmts, bind) {
-		askable := read.name != "" && (!w.block || w.queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
+		askable := read.name != "" && (!w.HasBlock() || w.queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
 		switch {
 		case askable && (!read.own || s.backend == home):
 		case !read.own:
@@ -72,7 +72,7 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 // askUnnamed asks about the others, once the backend has the session's state.
 func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
 	w, b := s.w, s.backend
-	if w.status == wire.Failed || s.hiddenOn != b && b.plans.triggers.by.isFreeFor(s) {
+	if w.Status() == wire.Failed || s.hiddenOn != b && b.plans.triggers.by.isFreeFor(s) {
 		return step{}
 	}
 	var unread []string
@@ -126,14 +126,14 @@ func namesOf(reads map[unaskedRead]*string) (names []string) {
 
 // beginsBySetting reports whether a statement gives the setting a value before it reads it.
 func (s *Session) beginsBySetting(stmts []effects.Statement, i int, bind []byte, name string) bool {
-	switch c := &s.w.script; {
+	switch c := &s.w.Script; {
 	case !slices.ContainsFunc(stmts[i].Sets, func(set effects.Setting) bool { return set.Name == name }):
 		return false
 	case bind != nil:
 		return s.w.executing != nil && effects.BeginsBySetting(boundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
 	default:
-		return c.active && c.sets == nil && c.next+i < len(c.query.Statements) && &stmts[i] == &c.query.Statements[c.next+i] &&
-			effects.BeginsBySetting(s.statementText(c.next+i), name, s.told.Lexing)
+		return c.Active() && c.Sets() == nil && c.Next()+i < len(c.Query().Statements) && &stmts[i] == &c.Query().Statements[c.Next()+i] &&
+			effects.BeginsBySetting(s.statementText(c.Next()+i), name, s.told.Lexing)
 	}
 }
 

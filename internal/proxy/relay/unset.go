@@ -173,11 +173,11 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 		return !setsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
 	})
 	pins := effects.AnyOf(stmts, effects.Acquires)
-	endsAtOnce := !w.block && !pins && (w.read || w.lone || w.script.active && len(w.script.query.Statements) == 1)
+	endsAtOnce := !w.HasBlock() && !pins && (w.read || w.lone || w.Script.Active() && len(w.Script.Query().Statements) == 1)
 	if pins && !w.started && !s.pinsRoutinely(stmts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
 		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything
 	}
-	if w.foreseen || onlySets || endsAtOnce || !w.script.active && len(bind) == 0 {
+	if w.foreseen || onlySets || endsAtOnce || !w.Script.Active() && len(bind) == 0 {
 		return nil
 	}
 	names = append(s.lacking(s.class.db.analyzer.StoredGets()), s.lacking(s.r.readUnset)...)

@@ -39,7 +39,7 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 		both.Flags, both.Sequences = both.Flags|st.Flags, slices.Concat(both.Sequences, st.Sequences)
 		st, text = &both, nil
 	}
-	at := generated.Place{Message: s.w.pos + len(bind), Statement: index}
+	at := generated.Place{Message: s.w.Pos() + len(bind), Statement: index}
 	// A replay restarts a sequence again, and must then draw its values again too.
 	restarted := s.w.tenure.MayHaveRestarted() && len(st.Sequences) > 0
 	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !effects.IsBare(st) || restarted, Text: text, Bind: bind}
@@ -48,10 +48,10 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 // notesValues reports whether the client may be answered for generated values before they are committed.
 func (s *Session) notesValues(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.block && (w.read || w.lone) {
+	if !w.HasBlock() && (w.read || w.lone) {
 		return false
 	}
-	for i := 0; i < len(stmts) && w.status != wire.Failed; i++ {
+	for i := 0; i < len(stmts) && w.Status() != wire.Failed; i++ {
 		if st := &stmts[i]; generated.Matters(st) || w.values.Watches() || st.Kind == effects.Execute || s.unseen(st) {
 			return true
 		}
@@ -62,7 +62,7 @@ func (s *Session) notesValues(stmts []effects.Statement) bool {
 // notePiece follows statements of a Query that are being sent, and returns the ticket of the first.
 func (s *Session) notePiece(stmts []effects.Statement, start int) (first generated.Ticket) {
 	w := s.w
-	if !s.notesValues(stmts) || w.script.sets != nil {
+	if !s.notesValues(stmts) || w.Script.Sets() != nil {
 		w.values.Skip()
 		return 0
 	}
@@ -71,7 +71,7 @@ func (s *Session) notePiece(stmts []effects.Statement, start int) (first generat
 		if stmts[i].Flags&effects.ReadsSequence != 0 || w.values.Watches() {
 			text = s.statementText(start + i)
 		}
-		if ticket := w.values.Note(s.asGenerating(w.script.query, &stmts[i], start+i, text, nil)); i == 0 {
+		if ticket := w.values.Note(s.asGenerating(w.Script.Query(), &stmts[i], start+i, text, nil)); i == 0 {
 			first = ticket
 		} else if first+ticket != 0 && (first == 0 || int(ticket-first) != i) {
 			w.values.Forget() // an earlier run has cut the Query elsewhere
@@ -81,10 +81,10 @@ func (s *Session) notePiece(stmts []effects.Statement, start int) (first generat
 }
 
 func (s *Session) statementText(index int) []byte {
-	if s.w.script.msg[0] != wire.Query {
+	if s.w.Script.Message()[0] != wire.Query {
 		return nil
 	}
-	return s.pieceText(index, index+1)
+	return s.w.Script.PieceText(index, index+1, s.told.Lexing)
 }
 
 func boundText(st *session.Statement) []byte {
@@ -109,10 +109,10 @@ func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bi
 // planPiece comes between enter and the next statement of a Query. If it returns false, the session is parked.
 func (s *Session) planPiece(stmts []effects.Statement) (*generated.Plan, bool) {
 	w := s.w
-	if !w.values.Keeps() || w.script.sets != nil || w.skips(&stmts[0]) {
+	if !w.values.Keeps() || w.Script.Sets() != nil || w.skips(&stmts[0]) {
 		return nil, true
 	}
-	return s.planValues(s.asGenerating(w.script.query, &stmts[0], w.script.next, s.statementText(w.script.next), nil), nil, s.told.Lexing)
+	return s.planValues(s.asGenerating(w.Script.Query(), &stmts[0], w.Script.Next(), s.statementText(w.Script.Next()), nil), nil, s.told.Lexing)
 }
 
 // planBound is planPiece for a Bind.

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/relay/failure"
-
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/failure"
 )
 
 func TestThoseWhoWaitToPinLeaveABackendForOtherWork(t *testing.T) {
@@ -40,7 +41,7 @@ func TestTheProxysOwnBlockIsNotTakenForAnIdleClients(t *testing.T) {
 	c := w.newClient()
 	w.want("a first write", c.query(insertRow), "")
 	c.s.Receive(simpleQuery(insertRow + "; select 1/0"))
-	w.playUntil(func() bool { return c.s.w.backendBlock == toRollBack })
+	w.playUntil(func() bool { return c.s.w.backendBlock == block.ToRollBack })
 	s := w.servers[0]
 	s.say(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: failure.CodeIdleInBlock})
 	s.flush()

@@ -24,7 +24,7 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 	key := shape.Tables() + uint64(s.eagerSettings().schemas)<<8 + session.HashPair("verb", q.Shape[:min(1, len(q.Shape))])
 	c.samples.Count(key, c.db.analyzer.Version(), func() *warm.Sample {
 		if st == nil {
-			st, values = &session.Statement{Text: s.w.script.text(), Types: []byte{0, 0}}, make([]byte, 6)
+			st, values = &session.Statement{Text: s.w.Script.Text(), Types: []byte{0, 0}}, make([]byte, 6)
 		}
 		// The standby will have only the session's settings.
 		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.analyzer.Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(affectsParsing) {

@@ -5,6 +5,9 @@ import (
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/tenure"
@@ -60,34 +63,17 @@ type work struct {
 	txn
 	attempt
 
-	portals      portals
-	lost         *wire.Error         // why the client's block is gone from the server, if it is
-	untold       bool                // and the client has yet to hear of it
-	lostReads    bool                // what is gone is no block, and has only read
-	failedBefore bool                // but has had an error of the server's, from which a savepoint could save the block
-	oversized    *wire.Error         // why the latest message that was dropped was too large
-	params       *session.Parameters // to report with the next ReadyForQuery
-	blockAt      time.Duration       // when the client began its block
-	analyzed     analysis
-	singly       int // requests to come that may not form a train
+	portals   portals
+	lost      block.Loss
+	oversized *wire.Error         // why the latest message that was dropped was too large
+	params    *session.Parameters // to report with the next ReadyForQuery
+	blockAt   time.Duration       // when the client began its block
+	analyzed  analysis
+	singly    int // requests to come that may not form a train
 }
 
 // cursor is a place in the conversation with the client.
-type cursor struct {
-	pos    int
-	script script
-	skip   bool // after an error, messages are dropped until Sync
-	status byte // for the next ReadyForQuery
-	block  bool // the client is in a block, if everything sent so far succeeds
-
-	// begin opened the block. The backend gets it with the first statement.
-	begin     *session.Statement
-	beginFx   *effects.Statement
-	inherited bool // its options came by AND CHAIN
-	options   blockOptions
-
-	savepoint *savepoint // by the replies so far
-}
+type cursor = dialogue.Place
 
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
@@ -98,7 +84,7 @@ type txn struct {
 	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
 	hadError   bool         // a server has given its client one
 	answeredTo int          // the place in the input up to which the client has had whole answers
-	awaited    unanswered
+	awaited    dialogue.Unanswered
 
 	initial  *session.Parameters // as they stood when it began
 	attempts int
@@ -149,15 +135,10 @@ type attempt struct {
 	sending       *exposure // one that sends
 	started       bool      // the backend has been sent something of it
 	passed        int       // bytes of replies
-	pending       int       // messages that the backend has yet to answer
-	ahead         int       // requests among those that a replay has not waited for
-	asked         int       // of those, the client's own
-	open          bool      // extended messages have been sent since the last ReadyForQuery
-	implicit      bool      // and among them an Execute, whose transaction a Query may not end
-	drain         bool      // nothing more is sent until pending is zero, and then step calls settle
-	copying       bool
+	flight        exchange.Flight
+	ahead         int  // requests in flight that a replay has not waited for
 	cutShort      bool // by a timeout or a cancel
-	backendBlock  backendBlock
+	backendBlock  block.Backend
 	backendStatus byte
 	own           ownStatements
 
@@ -197,10 +178,10 @@ type marks struct {
 }
 
 // dead reports whether the client is in a failed block that no backend has.
-func (w *work) dead() bool { return w.status == wire.Failed && !w.started }
+func (w *work) dead() bool { return w.Status() == wire.Failed && !w.started }
 
 // unread returns the input from the cursor on.
-func (w *work) unread() []byte { return w.journal.In[w.pos:] }
+func (w *work) unread() []byte { return w.journal.In[w.Pos():] }
 
 // activate gives the session work.
 func (s *Session) activate() {
@@ -212,7 +193,7 @@ func (s *Session) activate() {
 	}
 	delete(r.expiring, s)
 	w := s.w
-	w.index, w.wait, w.status = len(r.active), forInput, wire.Idle
+	w.index, w.wait, w.cursor = len(r.active), forInput, dialogue.Start()
 	r.active = append(r.active, s)
 }
 

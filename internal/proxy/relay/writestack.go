@@ -31,13 +31,13 @@ func stackableWrite(st *effects.Statement) bool {
 func (s *Session) isLoneWrite() bool {
 	const maxRequest = 8 << 10
 	w := s.w
-	if w.block || !w.portals.empty() || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
+	if w.HasBlock() || !w.portals.empty() || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
 		return false
 	}
-	if c := &w.script; c.active {
-		return c.msg[0] == wire.Query && len(c.msg) <= maxRequest
+	if c := &w.Script; c.Active() {
+		return c.Message()[0] == wire.Query && len(c.Message()) <= maxRequest
 	}
-	rest := w.journal.In[w.pos:min(len(w.journal.In), w.pos+maxRequest)]
+	rest := w.journal.In[w.Pos():min(len(w.journal.In), w.Pos()+maxRequest)]
 	take := func(kind byte) (body wire.Reader, found bool) {
 		if msg := wire.First(rest); msg != nil && msg[0] == kind {
 			body, found, rest = wire.Body(msg), true, rest[len(msg):]
