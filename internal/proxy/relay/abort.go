@@ -211,19 +211,19 @@ func (s *Session) abandon() {
 	}
 	switch {
 	case s.pin != 0:
-		b.tainted = true
+		b.reuse.Taint()
 	case !started, w.seat.followed() && len(b.users) > 1:
 	case w.read, w.onlyPrepared():
 		s.endSegment()
 	case w.flight.Pending() > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
-		b.tainted = true
+		b.reuse.Taint()
 	default:
 		s.run(sqlRollback, exchange.Support)
 		s.endSegment()
 	}
 	s.setPin(0)
 	b.orphan(s)
-	if running && s.closed && len(b.users) == 1 && !b.tainted {
+	if running && s.closed && len(b.users) == 1 && !b.reuse.Tainted() {
 		b.signal()
 	}
 	s.release()

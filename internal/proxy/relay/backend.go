@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/warm"
@@ -52,13 +53,8 @@ type Backend struct {
 	warned     bool // that another process has crashed
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
-	temp       tempSchema
 
 	roles [len(identity)]string // the OIDs of those in its settings, as roleOID gives them
-
-	usedTemp bool // it may have had a temporary table
-	tainted  bool // it may hold state that nobody can name
-	private  bool // the same, but its last user may have it again
 
 	settings        session.Settings // where they differ from a new connection's
 	schemas         uint32           // where its search path leads, as in eagerSettings; only a hint
@@ -73,19 +69,11 @@ type Backend struct {
 	lastUser        *Session
 	seqOwner        *Session
 	seqUsed         bool
-	use             history
-	plans           codePlans
+	reuse           reuse.Backend
+	triggers        unnamedTriggers
 	baseline        textBaseline
 	storing         storingKey // as of the last first write
 	storingHash     []byte     // that was kept for that
-	soiledBy        *Session   // whose code it has run since it was last scrubbed
-	ranUnseen       bool       // that may have prepared statements, or deallocated them
-	compiled        compiled
-	defined         map[string]bool // the custom settings that it may have come to know
-	starts          []string        // with anyName, how those names begin
-	absent          map[string]bool // and those that it has been seen to lack since
-	keptFrom        []string        // those that a session has last needed it to lack
-	modules         []uint32        // a function of each library that it has been told to load
 }
 
 // Greeting is what a backend said when it was opened.
@@ -482,9 +470,9 @@ func (b *Backend) forget(e *expect) {
 	case exchange.SchemaChecked:
 		b.checkFailed(false)
 	case exchange.PlansDiscarded:
-		b.plans.doubt()
+		b.reuse.DoubtPlans()
 	case exchange.ModuleLoaded:
-		b.modules = nil
+		b.reuse.LoadFailed()
 	case exchange.PortalClosed:
 		b.portalLeft = true
 	case exchange.ReplicaPosition:

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -61,7 +62,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	for name := range db.config.ChangedSince(w.basis.First().Settings) {
 		_, fromLogin := s.class.loginValue(name) // to which RESET returns
 		own, _ := s.settings.Get(name)
-		if !onlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.analyzer, s.unseen(st)) {
+		if !outline.OnlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.analyzer, s.unseen(st)) {
 			w.basis.Misread()
 		}
 	}

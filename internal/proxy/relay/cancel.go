@@ -179,10 +179,10 @@ func (b *Backend) signalCameEarly() {
 
 // signalFailed has the client's cancel tried again, for as long as its request lasts.
 func (b *Backend) signalFailed(err error) {
-	if !b.tainted {
+	if !b.reuse.Tainted() {
 		b.r.log.Warn("cannot cancel a statement yet", "node", b.id.Node, "pid", b.id.PID, "error", err)
 	}
-	b.tainted = true // the signal may yet come
+	b.reuse.Taint() // the signal may yet come
 	for _, s := range b.users {
 		if w := s.w; w != nil && w.cancelled() && !w.Skips() {
 			w.cancelOwed = w.clock.Began()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/reloads"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/schemawatch"
@@ -61,15 +63,13 @@ type database struct {
 
 	flushedAt time.Duration // when its backends were last told to publish their counters
 
-	habits     map[habit]bool
-	readNames  map[string]bool // the custom settings that clients have read
-	retyping   retyping
-	pins       pinHabits
-	freshPinAt time.Duration // see wouldLikeFresh
-	config     replay.ServerConfig
-	reloads    reloads
-	refreshes  schemawatch.Refreshes
-	replicas   schemawatch.Replicas
+	habits    map[habit]bool
+	readNames map[string]bool // the custom settings that clients have read
+	reuse     reuse.Database
+	config    replay.ServerConfig
+	reloads   reloads.Reloads
+	refreshes schemawatch.Refreshes
+	replicas  schemawatch.Replicas
 }
 
 // state is that of the catalog as the relay knows it.

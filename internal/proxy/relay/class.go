@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -33,8 +34,7 @@ func databaseKey(who *Identity) string {
 
 // class is the sessions that can use each other's backends.
 type class struct {
-	rights        schemaRights
-	apart         apartRate
+	reuse         reuse.Class
 	storingHashes map[storingKey][]byte
 	undelegated   map[uint64]time.Duration // until when a shape stays on the primary within a block
 

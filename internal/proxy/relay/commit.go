@@ -291,26 +291,25 @@ func (s *Session) finish() {
 		s.countTraffic()
 	}
 	if w.commit.Failed() && w.commit.ByItself() {
-		b.tainted = b.tainted || w.delta.Any(session.Lent|session.ResetAll)
+		if w.delta.Any(session.Lent | session.ResetAll) {
+			b.reuse.Taint()
+		}
 		w.delta.KeepOnlyReadBack()
 	}
 	if !w.commit.Failed() || w.commit.ByItself() {
 		s.keepChanges(&b.settings)
 		if w.delta.Any(session.ResetAll) && w.delta.Any(session.Localized|session.Unsure) {
-			b.soiledBy = s // in case RESET ALL has left more than passedOver knows of
+			b.reuse.Soil(&s.user) // in case RESET ALL has left more than passedOver knows of
 		}
 	}
 	if w.seat == alone { // see noteEnd
 		s.noteParameters()
 	}
 	if s.setPin(s.nextPin()); !w.replica {
-		s.settleTempSchema()
+		b.reuse.SettleTempSchema(s.needing(), w.holdings.read, w.commit.Failed())
 	}
-	b.usedTemp = b.usedTemp || w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && s.pin != 0
+	b.reuse.Finish(w.flags, s.pin)
 	s.observeCost()
-	if w.flags&effects.Opaque != 0 && s.pin == 0 {
-		b.tainted = true // it failed, but may have got far enough
-	}
 
 	if s.pin == 0 {
 		s.release()

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -19,26 +21,21 @@ const (
 	followed = "!" // before a name that has been followed through all such statements
 )
 
-func startsAny(name string, starts []string) bool {
-	return slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(name, start) })
-}
-
 // followedNames returns the settings that a statement may make under computed names, and that something reads.
 func (s *Session) followedNames(st *effects.Statement) []string {
 	if len(st.Makes) == 0 {
 		return nil
 	}
-	all := sortedUnion(s.class.db.analyzer.StoredGets(), s.r.readUnset)
-	return slices.DeleteFunc(all, func(name string) bool { return !startsAny(name, st.Makes) })
+	all := outline.SortedUnion(s.class.db.analyzer.StoredGets(), s.r.readUnset)
+	return slices.DeleteFunc(all, func(name string) bool { return !outline.StartsAny(name, st.Makes) })
 }
 
 // noteComputedNames follows such a statement.
 func (s *Session) noteComputedNames(st *effects.Statement) {
 	w := s.w
 	w.doubts.foreign = s.foreignNames()
-	s.backend.define(anyName)
-	s.backend.absent, s.backend.starts = nil, sortedUnion(s.backend.starts, st.Makes)
-	w.doubts.starts = sortedUnion(w.doubts.starts, st.Makes)
+	s.backend.reuse.DefineComputed(st.Makes)
+	w.doubts.starts = outline.SortedUnion(w.doubts.starts, st.Makes)
 	for _, name := range s.followedNames(st) {
 		if !s.settings.Has(name) {
 			w.delta.Add(session.Localized, name) // so that it is read after the transaction
@@ -50,7 +47,7 @@ func (s *Session) noteComputedNames(st *effects.Statement) {
 func (s *Session) computedEarlier(name string) bool {
 	return slices.ContainsFunc(s.unknown, func(entry string) bool {
 		start, computed := strings.CutSuffix(entry, anyRest)
-		return computed && (name == anyName || strings.HasPrefix(name, start))
+		return computed && (name == reuse.AnyName || strings.HasPrefix(name, start))
 	}) && !slices.Contains(s.unknown, followed+name)
 }
 
@@ -58,7 +55,7 @@ func (s *Session) computedEarlier(name string) bool {
 func (s *Session) mayHaveComputed(name string) bool {
 	w := s.w
 	starts := w.doubts.starts
-	return s.computedEarlier(name) || len(starts) > 0 && (name == anyName || startsAny(name, starts) && w.delta.Fate(name) == session.Unnoted)
+	return s.computedEarlier(name) || len(starts) > 0 && (name == reuse.AnyName || outline.StartsAny(name, starts) && w.delta.Fate(name) == session.Unnoted)
 }
 
 // keepComputed ends a transaction.
@@ -77,17 +74,10 @@ func (s *Session) keepComputed() {
 	for _, start := range starts {
 		entries = append(entries, start+anyRest)
 	}
-	s.unknown = sortedUnion(entries, slices.DeleteFunc(s.unknown, func(entry string) bool {
+	s.unknown = outline.SortedUnion(entries, slices.DeleteFunc(s.unknown, func(entry string) bool {
 		name, is := strings.CutPrefix(entry, followed)
-		return is && startsAny(name, starts)
+		return is && outline.StartsAny(name, starts)
 	}))
-}
-
-// readsComputed reports whether a statement tells NULL from empty by a computed name, which may begin as one of starts.
-func readsComputed(st *effects.Statement, starts []string) bool {
-	return st.Kind != effects.Prepare && slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
-		return get.Computed && !get.Lenient && (startsAny(get.Name, starts) || slices.ContainsFunc(starts, get.Covers))
-	})
 }
 
 // foreignNames returns the names that the backend has only from other sessions.
@@ -96,8 +86,8 @@ func (s *Session) foreignNames() []string {
 		return k.foreign
 	}
 	var names []string
-	for name := range s.backend.defined {
-		if name == anyName || s.lacks(name) || s.isUnknown(name) && !s.settings.Has(name) {
+	for name := range s.backend.reuse.Defined() {
+		if name == reuse.AnyName || s.lacks(name) || s.isUnknown(name) && !s.settings.Has(name) {
 			names = append(names, name)
 		}
 	}
@@ -117,17 +107,17 @@ func (s *Session) checkComputed(stmts []effects.Statement, bind []byte) step {
 	}
 	starts := slices.Clip(s.w.doubts.starts)
 	for i := range stmts {
-		if readsComputed(&stmts[i], earlier) {
+		if outline.ReadsComputed(&stmts[i], earlier) {
 			return refuseWith(errBothComputed)
 		}
-		if starts = append(starts, stmts[i].Makes...); !readsComputed(&stmts[i], starts) {
+		if starts = append(starts, stmts[i].Makes...); !outline.ReadsComputed(&stmts[i], starts) {
 			continue
 		}
 		switch foreign := s.foreignNames(); {
 		case earlier != nil, foreign != nil && (!s.movable() || s.w.hadError):
 			return refuseWith(errBothComputed)
 		case foreign != nil:
-			return restartWith(needs{unset: append(foreign, anyName)})
+			return restartWith(reuse.Needs{Unset: append(foreign, reuse.AnyName)})
 		case !s.mayPin():
 			return waitUntil(forPin)
 		}
@@ -141,7 +131,7 @@ var errBothComputed = failure.Explained(failure.New(failure.CodeNotRunnable, "ca
 
 // noteComputedReads pins the session for such a read.
 func (s *Session) noteComputedReads(st *effects.Statement) {
-	if w := s.w; len(w.doubts.starts) > 0 && readsComputed(st, w.doubts.starts) {
+	if w := s.w; len(w.doubts.starts) > 0 && outline.ReadsComputed(st, w.doubts.starts) {
 		w.blind = true
 	}
 }

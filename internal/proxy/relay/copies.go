@@ -67,7 +67,7 @@ func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, typ
 		if len(bind) == 0 || param < 1 || param <= len(types) && !slices.Contains([]uint32{0, exchange.OIDText, oidVarchar}, types[param-1]) {
 			return "", false
 		}
-		value, _ := boundValue(bind, param)
+		value, _ := exchange.BoundValue(bind, param)
 		return string(value), true
 	})
 	if !known || len(c.messages)+len(payload) > mostCopied || !effects.IsASCII(payload) && (lexing.Encoding != "UTF8" || s.told.Lexing.Encoding != "UTF8" || s.reported() != s.told) {

@@ -257,7 +257,7 @@ func (s *Session) namesCursor(bind []byte) bool {
 	}
 	spelt := words(string(text))
 	if len(bind) > 0 {
-		values := parameters(bind)
+		values := exchange.Parameters(bind)
 		for range values.Uint16() {
 			spelt += words(string(values.Value()))
 		}
@@ -323,7 +323,8 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		s.w.delta.Append(session.LentCursors, "")
 	}
 	s.setPin(s.pin | session.HeldCursors)
-	s.w.flags, s.backend.soiledBy = s.w.flags|effects.Holds, s
+	s.w.flags |= effects.Holds
+	s.backend.reuse.Soil(&s.user)
 }
 
 // noteUseOfLent follows statements that are being sent, or an Execute or a Close with none. No rollback moves a cursor back, so the copies stand only after a mere look at pg_cursors.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -183,7 +184,7 @@ func (p *portal) resultFormats() []byte {
 	if p == nil || p.bind == nil {
 		return noParameters
 	}
-	values := parameters(p.bind)
+	values := exchange.Parameters(p.bind)
 	for range values.Uint16() {
 		values.Value()
 	}

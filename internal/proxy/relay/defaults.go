@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -80,7 +80,7 @@ func (p *plan) outrank(d *control.Default, value []byte, has bool, a *effects.An
 		p.unlike = append(p.unlike, d.Name)
 	case inert || has && !d.Privileged && !d.Custom: // a module may ignore a value from the packet, with only a warning
 		p.packet.Set(d.Name, string(value))
-	case onlyObserves(d.Name):
+	case outline.OnlyObserves(d.Name):
 		p.unlike = append(p.unlike, d.Name)
 	default:
 		p.obstacle = lostDefault(d.Name)
@@ -91,21 +91,15 @@ func lostDefault(name string) string {
 	return "the default of " + name + " has changed since it logged in, and cannot be put back"
 }
 
-// onlyObserves reports whether a setting decides no more than what the server logs or counts.
-func onlyObserves(name string) bool {
-	return slices.ContainsFunc([]string{"log_", "track_", "auto_explain.", "pg_stat_statements.", "pgaudit."},
-		func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
 // unlikeSetting names a setting that the statements can read, and for which the backend lacks the session's default.
 func (s *Session) unlikeSetting(stmts []effects.Statement, bind []byte) string {
 	for _, name := range s.backend.login.unlike {
 		reads := func(st effects.Statement) bool {
 			// After a change of the schema, what a statement reads is not known.
-			return (st.Flags|s.w.flags&effects.Schema)&(effects.ReadsAnySetting|effects.Opaque|effects.Schema) != 0 && !onlyObserves(name) ||
+			return (st.Flags|s.w.flags&effects.Schema)&(effects.ReadsAnySetting|effects.Opaque|effects.Schema) != 0 && !outline.OnlyObserves(name) ||
 				slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
-					got, known := s.settingName(get, bind)
-					return got == name && (!get.Lenient || onlyObserves(name)) || !known
+					got, known := s.outline().SettingName(get, bind)
+					return got == name && (!get.Lenient || outline.OnlyObserves(name)) || !known
 				})
 		}
 		if !s.settings.Has(name) && !s.w.delta.Stands(session.Changed, name) && slices.ContainsFunc(stmts, reads) {

@@ -54,7 +54,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	s.noteReads(stmts, bind)
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(s.checkCompiled(stmts)) || !s.take(s.checkRoom()) {
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(s.needing(), stmts))) || !s.take(s.checkRoom()) {
 		return false
 	}
 	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
@@ -77,7 +77,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.fail(failure.NotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
-	} else if s.backend.plans.admit(s, stmts, bind) {
+	} else if s.backend.reuse.Admit(s.needing(), &s.backend.checks.Checks, stmts, bind) {
 		s.runAheadOf(stmts, s.discardPlans)
 	}
 	if !s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind)) {

@@ -72,7 +72,7 @@ func (b *Backend) vacate() bool {
 	if b.queue.Len() > 0 && b.id.Node != b.r.view.Primary {
 		return false // its node may be ahead of the fork
 	}
-	if b.tainted || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
+	if b.reuse.Tainted() || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
 		return s.w == nil || !s.w.started || !s.w.read || !s.w.flight.Draining() || s.w.flight.Open() || s.pin != 0
 	}) {
 		return false

@@ -164,7 +164,7 @@ func (s *Session) bind(msg []byte) {
 	if st == nil || s.repeatsLoss(q, q.Statements) {
 		return
 	}
-	values := parameters(msg)
+	values := exchange.Parameters(msg)
 	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
 	if local && len(q.Statements) == 0 && w.lost.FailedOnServer(&w.Client) {
 		s.refuse(failure.FailedBlock)

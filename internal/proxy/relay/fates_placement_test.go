@@ -9,7 +9,7 @@ var placementFates = []fated{
 	{derived, "Clock: due", "it is a reading of the process's own clock"},
 	{summedUp, "train: joined", "start live"},
 	{summedUp, "routing: read; quarantine: released", "doubt marked proven uncovered locking replied"},
-	{derived, `placing: likesFresh opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted; queuing: request alias servedFor; train:
+	{derived, `placing: opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted; queuing: request alias servedFor; train:
 		joinable; routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
 	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},

@@ -1,91 +1,12 @@
 package relay
 
 import (
-	"slices"
-	"time"
-
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
-
-// fitness is what it takes for a backend to serve a session.
-type fitness uint8
-
-const (
-	use     fitness = iota // only the session's settings
-	reset                  // as by DISCARD ALL, first
-	replace                // no SQL will do, so it takes another backend
-)
-
-// needs is what a transaction asks of its backend, beyond what its session always does.
-type needs struct {
-	unset   []string // custom settings that it must never have had
-	noTemp  bool     // it must have had no temporary table, which fixes temp_buffers
-	path    bool     // it must have compiled no function whose types another search path chose
-	noPath  bool     // nor any whose types a search path did, since the transaction changes its own
-	startup []string // it must have logged in with the session's values of these settings
-	modules bool     // it has started over to load a module first
-	spare   bool     // unset is only a precaution, and not worth a login that fails
-
-	noTempSchema bool // it must have no temporary schema, or the session one of its own
-}
-
-// picky reports whether a backend can fail them for good.
-func (n *needs) picky() bool {
-	return len(n.unset) > 0 || n.noTemp || n.noTempSchema || n.path || n.noPath
-}
-
-// require adds to the needs of the transaction's later attempts.
-func (s *Session) require(more needs) {
-	w := s.w
-	n := &w.needs
-	if len(more.unset) > 0 {
-		n.spare = more.spare && (n.spare || len(n.unset) == 0)
-	}
-	n.unset, n.noTemp, n.modules = sortedUnion(n.unset, more.unset), n.noTemp || more.noTemp, n.modules || more.modules
-	n.path, n.noPath, n.noTempSchema = n.path || more.path, n.noPath || more.noPath, n.noTempSchema || more.noTempSchema
-	if more.startup != nil {
-		s.joinWithStartup(more.startup)
-	}
-	if len(more.unset) > 0 {
-		s.r.counters.UnsetMoves++
-		s.class.names.soughtAt = s.r.now
-	}
-	if w.started && !more.spare {
-		s.noteHabits(more.unset, false)
-	}
-}
-
-func sortedUnion(a, b []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
-}
-
-// Fit says whether the backend suits a session, as far as the needs of its transaction are known.
-func (b *Backend) Fit(s *Session) fitness {
-	n := &s.w.needs
-	switch {
-	case s.pin != 0:
-		return use
-	case b.private && b.lastUser != s, n.noTemp && b.usedTemp, s.seeksFresh() && !b.compiled.isFreeFor(s),
-		b.temp.showsTo(s), n.path && !b.compiled.suits(s, nil), n.noPath && !b.compiled.path.isFreeFor(s),
-		slices.ContainsFunc(n.unset, b.knows) && (!n.spare || b.loginFailedAt() < s.w.clock.Began()):
-		return replace
-	case b.soiledBy != nil && b.soiledBy != s:
-		return reset
-	case b.use.any && b.use.only != s && b.use.since != s.class.db.analyzer.Version():
-		return reset // a change that came through no proxy is found late, and may have put code where none was seen
-	}
-	return use
-}
-
-// loginFailedAt returns when the class last failed to open a backend like this one.
-func (b *Backend) loginFailedAt() time.Duration {
-	if b.replica {
-		return b.class.failedAt
-	}
-	return b.class.primaryFailedAt
-}
 
 // checkFit says whether statements may run on the session's backend.
 func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
@@ -93,11 +14,12 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if w.Status() == wire.Failed {
 		return step{}
 	}
-	if !w.started && s.pin == 0 && !w.needs.noTemp && s.changesTempBuffers(stmts) {
-		return restartWith(needs{noTemp: true})
+	b, r := s.backend, s.needing()
+	if v := b.reuse.CheckTempBuffers(r, &b.settings, stmts); v.Do != reuse.Proceed {
+		return stepOf(v)
 	}
-	if next := s.checkTemporarySchema(stmts); next.kind != proceed {
-		return next
+	if v := b.reuse.CheckTemporarySchema(r, stmts); v.Do != reuse.Proceed {
+		return stepOf(v)
 	}
 	if next := s.checkText(stmts); next.kind != proceed {
 		return next
@@ -114,89 +36,85 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if next := s.checkNames(stmts, bind); next.kind != proceed {
 		return next
 	}
-	if !w.started && w.needs.picky() && s.backend.Fit(s) == replace {
-		return restartWith(needs{})
+	if !w.started && w.needs.Picky() && s.backend.Fit(s) == reuse.Replace {
+		return restartWith(reuse.Needs{})
 	}
-	return s.checkModules(stmts, bind)
+	return stepOf(b.reuse.CheckModules(r, stmts, bind))
 }
 
-// changesTempBuffers reports whether the backend would refuse the session's temp_buffers.
-func (s *Session) changesTempBuffers(stmts []effects.Statement) bool {
-	const name = "temp_buffers"
-	if !s.backend.usedTemp {
-		return false
+// checkSchemaRights follows the checkout, which gives the backend the session's role.
+func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
+	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.seat != alone || s.w.joined > 0)
+	if lists != nil {
+		s.runAheadOf(stmts, func(role exchange.Role) {
+			for _, list := range lists {
+				s.run(reuse.RightsQuestion(s.class.db.analyzer), role, list).reads = exchange.SchemaClosed
+			}
+		})
 	}
-	want, wanted := s.settings.Get(name)
-	have, _ := s.backend.settings.Get(name)
-	return wanted && want != have || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return slices.Contains(st.Sets, effects.Setting{Name: name})
-	})
+	return stepOf(v)
 }
 
-// usesUpBackend reports whether statements may leave what nobody can name, or run code that makes a temporary object.
-func usesUpBackend(stmts []effects.Statement) bool {
-	return effects.AnyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) && !makesTempSchema(&st) })
+// stepOf returns the step that carries a verdict out.
+func stepOf(v reuse.Verdict) step {
+	switch v.Do {
+	case reuse.Restart:
+		return restartWith(v.Needs)
+	case reuse.RunOnPrimary:
+		return step{kind: restartAsWrite}
+	case reuse.RunAlone:
+		return step{kind: restartUnstacked}
+	case reuse.Reject:
+		return refuseWith(v.Err)
+	case reuse.GiveUp:
+		return giveUpWith(v.Err)
+	case reuse.AwaitReplies:
+		return waitUntil(forReplies)
+	case reuse.AwaitPin:
+		return waitUntil(forPin)
+	}
+	return step{}
 }
 
-// isPicky reports whether the session's request may find no backend that will do.
-func (s *Session) isPicky() bool { return s.w.needs.picky() || s.seeksFresh() }
+// require adds to the needs of the transaction's later attempts.
+func (s *Session) require(more reuse.Needs) {
+	if s.needing().Require(more); more.Startup != nil {
+		s.joinWithStartup(more.Startup)
+	}
+	if len(more.Unset) > 0 {
+		s.r.counters.UnsetMoves++
+		s.class.reuse.Sought(s.r.now)
+	}
+	if s.w.started && !more.Spare {
+		s.noteHabits(more.Unset, false)
+	}
+}
 
-// Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
+// Fit says whether the backend suits a session, as far as the needs of its transaction are known.
+func (b *Backend) Fit(s *Session) reuse.Fitness { return b.reuse.Fit(s.needing(), b.offerTo(s)) }
+
+func (b *Backend) offerTo(s *Session) reuse.Offer {
+	return reuse.Offer{Last: b.lastUser == s, Replica: b.replica}
+}
+
+// Rate says how well a backend would serve the session.
 func (a *asker) Rate(pb *pool.Backend) int {
 	s, b := (*Session)(a), backendOf(pb)
-	switch taken := b.private && b.lastUser != s || b.temp.showsTo(s); {
-	case s.isPicky() && b.Fit(s) == replace, taken && s.w.request.Urgent && !s.w.recovered: // the latter has had one closed for it
-		return -1
-	case taken:
-		return 0
-	case b.replica || !s.likesTempSchema():
-		return a.rateWarmth(b)
-	case b.temp.exists:
-		return max(a.rateWarmth(b), pool.Best-1)
-	}
-	return min(a.rateWarmth(b), pool.Best-2)
+	return b.reuse.Rate(s.needing(), b.offerTo(s), a, pb)
 }
 
-func (a *asker) rateWarmth(b *Backend) int {
-	s := (*Session)(a)
-	own := s.settings.Len() > 0 || s.migrating
-	switch rating := s.spares(b); {
-	case !b.compiled.suits(s, nil), !b.compiled.speaks(s):
-		return 1
-	case rating > 0:
-		return 2 + rating
-	case b.lastUser != s && (!a.Warm(&b.Backend) || !b.plans.suit(s)):
-		return 1
-	case own && (b.lastUser != s || s.sparing()):
-		return 2
-	}
-	return pool.Best
-}
-
-// Spoils reports whether the session would take a backend from its owner, or give it a name that others have needed it to lack.
+// Spoils reports whether the session would take a backend from its owner, or from those who need it as it is.
 func (a *asker) Spoils(pb *pool.Backend) bool {
 	s, b := (*Session)(a), backendOf(pb)
-	if b.private {
+	if b.reuse.Private() {
 		return b.lastUser != s && !b.lastUser.closed
 	}
-	return b.temp.showsTo(s) || slices.ContainsFunc(b.keptFrom, func(name string) bool { return s.settings.Has(name) && !b.knows(name) })
+	return b.reuse.Spoils(s.needing())
 }
 
-// sparing reports whether the session has custom settings, and others have lately needed backends without some.
-func (s *Session) sparing() bool {
-	const recently = 5 * time.Second
-	return s.class.names.soughtAt != 0 && s.r.now-s.class.names.soughtAt <= recently && s.settings.Len() != s.eagerSettings().Len()
-}
+func (a *asker) Insists() bool   { return a.w.request.Urgent && !a.w.recovered }
+func (a *asker) Migrating() bool { return a.migrating }
 
-// spares is then higher the less the backend would be spoilt for them, and zero if it has none of the session's.
-func (s *Session) spares(b *Backend) (known int) {
-	if !s.sparing() {
-		return 0
-	}
-	for name := range s.settings.All() {
-		if b.defined[name] {
-			known++
-		}
-	}
-	return min(known, 1) * (2*(maxDefined+known) - len(b.defined))
+func (a *asker) HasLazySettings() bool {
+	return a.settings.Len() != (*Session)(a).eagerSettings().Len()
 }

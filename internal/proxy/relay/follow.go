@@ -68,7 +68,7 @@ func mayTimeOut(s *Session) bool {
 // session's commit needs of the backend, and will leave it fit for the next.
 func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	w := s.w
-	if b.cancels > 0 || b.paused || b.tainted || b.private ||
+	if b.cancels > 0 || b.paused || !b.reuse.Shared() ||
 		w.commit.Token == 0 || w.flight.Pending() == 0 || from+w.flight.Pending() != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.mayLeadUnjudged() {
 		return false
 	}

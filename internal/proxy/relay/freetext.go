@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -44,7 +45,7 @@ func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool
 func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 	a := s.class.db.analyzer
 	hides := !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
-	for value := range boundValues(bind) {
+	for value := range outline.BoundValues(bind) {
 		hides = hides || a.CallsIn(value) > 0
 	}
 	return hides
@@ -52,7 +53,7 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 
 // readyForText comes just ahead of statements.
 func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
-	if s.backend.plans.triggers.mayBeMet(stmts) && !s.class.db.analyzer.Builtin() {
+	if s.backend.triggers.mayBeMet(stmts) && !s.class.db.analyzer.Builtin() {
 		s.w.holdings.text.sendAhead(s, stmts, true)
 	}
 	var texts [][]byte
@@ -75,7 +76,7 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 	if texts == nil && !fetches {
 		return
 	}
-	s.mirrorNamedIn(slices.AppendSeq(texts, boundValues(bind)))
+	s.mirrorNamedIn(slices.AppendSeq(texts, outline.BoundValues(bind)))
 	s.watchStatements(stmts...)
 }
 
@@ -116,12 +117,12 @@ func (s *Session) askWhatTextHolds() {
 func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	w, b := s.w, s.backend
 	if role == exchange.Epilogue {
-		b.temp.got(*row)
+		b.reuse.GotHoldings(*row)
 	}
 	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
 	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
-		b.usedTemp, b.private = true, true // nothing tells what code they lead to
+		b.reuse.FoundTemporary()
 	}
 	if listens || len(prepared) > 0 {
 		found = session.Unnamed

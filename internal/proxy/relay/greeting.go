@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -121,7 +122,7 @@ func (s *Session) needsRights() bool {
 // isAnyones reports whether a setting is known to take no right but, for a role, membership.
 func (s *Session) isAnyones(name string) bool {
 	a := s.class.db.analyzer
-	return lendable(name) || affectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
+	return lendable(name) || outline.AffectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
 		name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
 }
 

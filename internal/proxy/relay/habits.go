@@ -19,7 +19,7 @@ func (s *Session) withoutOwn(names []string, stmts []effects.Statement, bind []b
 	w := s.w
 	for i := range stmts {
 		for _, set := range stmts[i].Sets {
-			if own, _ := s.settingName(set, bind); stmts[i].Kind != effects.Prepare && (stmts[i].SetsSure || !s.class.db.habits[habit{name: own}]) {
+			if own, _ := s.outline().SettingName(set, bind); stmts[i].Kind != effects.Prepare && (stmts[i].SetsSure || !s.class.db.habits[habit{name: own}]) {
 				names = slices.DeleteFunc(names, func(name string) bool { return name == own })
 			}
 		}

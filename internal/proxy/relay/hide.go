@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -65,14 +66,14 @@ func (s *Session) runsToItsEnd(bind []byte) bool {
 
 // mayHide reports whether the list can hold a name.
 func (s *Session) mayHide(name string) bool {
-	return name != anyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.analyzer.MayHide(name)
+	return name != reuse.AnyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.analyzer.MayHide(name)
 }
 
 // lendHidden comes ahead of statements that have been rewritten to read the list.
 func (s *Session) lendHidden(stmts []effects.Statement, bind []byte) {
 	var names []string
 	if s.hides(stmts, bind) && !s.backendKnowsBest() {
-		for name := range s.backend.defined {
+		for name := range s.backend.reuse.Defined() {
 			if s.lacks(name) && s.mayHide(name) && s.reads(&stmts[0], name, bind) {
 				names = append(names, name)
 			}

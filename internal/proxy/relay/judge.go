@@ -358,7 +358,9 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	case leaves && (w.seat.shared() || w.seat.followed()):
 		b.lose(nil) // what it left cannot be told from what the others did, and they must not use it
 	case harmless, lacked && !committed && movable:
-		b.tainted = b.tainted || leaves
+		if leaves {
+			b.reuse.Taint()
+		}
 		s.rerunAlone() // it may have lacked a setting
 	case committed && w.commit.Token != 0, !lacked:
 		return true // see checkedForCommit
@@ -417,7 +419,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 	w := s.w
 	for _, st := range stmts {
 		for _, set := range st.Sets {
-			s.backend.define(set.Name)
+			s.backend.reuse.Define(set.Name)
 			if had, _ := s.backend.settings.Get(set.Name); had == "" && !w.delta.Settled(set.Name) {
 				w.suspects = append(w.suspects, set.Name)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -44,8 +45,8 @@ func (s *Session) lendBeneath(stmts []effects.Statement, bind []byte) {
 			continue
 		}
 		for _, set := range stmts[i].Sets {
-			name, _ := s.settingName(set, bind)
-			if set.Reset || withBoundScope(set, bind).Local || !w.delta.Stands(session.Localized, name) ||
+			name, _ := s.outline().SettingName(set, bind)
+			if set.Reset || outline.WithBoundScope(set, bind).Local || !w.delta.Stands(session.Localized, name) ||
 				w.delta.Any(session.ResetAll) || w.delta.Has(session.Lent|session.Assigned, name) {
 				continue
 			}

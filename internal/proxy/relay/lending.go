@@ -225,7 +225,7 @@ func (s *Session) namesNoSession(bind []byte) bool {
 		}
 	}
 	if bind != nil {
-		values := parameters(bind)
+		values := exchange.Parameters(bind)
 		for range values.Uint16() {
 			if value := values.Value(); len(value) == 4 || len(value) == 8 {
 				add(uint64(binary.BigEndian.Uint32(value[len(value)-4:])))

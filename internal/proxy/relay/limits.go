@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -51,7 +52,7 @@ func (s *Session) hasOverlongName(stmts []effects.Statement, bind []byte) bool {
 	overlong := func(setting effects.Setting) bool {
 		length := len(setting.Name) + len(setting.Prefix)
 		if setting.Param > 0 && len(bind) > 0 {
-			value, _ := boundValue(bind, setting.Param)
+			value, _ := exchange.BoundValue(bind, setting.Param)
 			length += len(value)
 		}
 		return length > longestSettingName
@@ -81,7 +82,7 @@ func (s *Session) roomForSettings(stmts []effects.Statement, bind []byte) bool {
 	}
 	for i := range stmts {
 		for _, set := range stmts[i].Sets {
-			if name, _ := s.settingName(set, bind); !set.Local {
+			if name, _ := s.outline().SettingName(set, bind); !set.Local {
 				add(name)
 			}
 		}

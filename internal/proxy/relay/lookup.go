@@ -114,7 +114,8 @@ func (r *Relay) dropReloaded(c *class) {
 		}
 		for _, b := range snapshot(r.backends) {
 			if value, has := b.login.packet.Get(d.Name); b.class == c && has && value != string(d.Without) {
-				if b.tainted = true; b.State != pool.Busy {
+				b.reuse.Taint()
+				if b.State != pool.Busy {
 					b.retire()
 				}
 			}

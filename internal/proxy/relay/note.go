@@ -14,7 +14,7 @@ import (
 func (s *Session) note(stmts []effects.Statement) {
 	w := s.w
 	w.executed = true
-	s.noteUse()
+	s.backend.reuse.NoteUse(&s.user, s.class.db.analyzer.Version())
 	if c := &w.Script; c.Active() && c.Message()[0] == wire.Query {
 		s.noteSample(c.Query(), nil, nil)
 	}
@@ -33,9 +33,9 @@ func (s *Session) note(stmts []effects.Statement) {
 			flags |= effects.Writes
 		}
 		if w.flags&effects.Schema != 0 || st.Validates {
-			s.backend.private = true // the catalog does not show what it may have left there
+			s.backend.reuse.MakePrivate() // the catalog does not show what it may have left there
 		}
-		if s.noteSoil(st); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
+		if s.backend.reuse.NoteSoil(s.needing(), st, s.w.made.anything); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
 			flags |= s.class.db.analyzer.WithinReach()
 		}
 		if st.Splices {

@@ -45,7 +45,7 @@ func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	s.nameAhead(stmts, bind)
-	s.notePinHabits(stmts, bind)
+	s.backend.reuse.NotePinHabits(s.needing(), stmts, bind)
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
 	if w.HasBlock() && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
@@ -55,7 +55,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 		facts |= w.owedIsolation()
 	}
 	s.askFacts(facts, 0)
-	s.loadModules(s.unloaded(stmts, bind, false), exchange.Support)
+	s.loadModules(s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
 	s.returnCursors(stmts, bind, false)
 	s.lend(stmts, bind)
 }

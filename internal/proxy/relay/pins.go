@@ -89,7 +89,7 @@ func (s *Session) setPin(pin session.Holdings) {
 		s.r.pinned--
 	}
 	if s.pin = pin; pin&session.TemporaryObjects == 0 && s.backend != nil {
-		s.backend.plans.triggers.attached = noSettings
+		s.backend.triggers.attached = noSettings
 	}
 }
 

@@ -1,10 +1,8 @@
 package relay
 
 import (
-	"slices"
-	"strings"
-
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -22,22 +20,9 @@ type planning struct {
 	made int64
 }
 
-// planMayHold is false for the settings that are known not to matter. Those that affect parsing set statements apart
-// already, or the server plans again for them, as it does for row_security. What reads the rest is never folded.
-func planMayHold(name string, a *effects.Analyzer) bool {
-	switch {
-	case onlyObserves(name):
-		return false
-	case strings.Contains(name, "."):
-		return !a.Inert(name)
-	}
-	return !affectsParsing(name) && !slices.Contains([]string{"application_name", "client_min_messages", "row_security"}, name) &&
-		!strings.HasSuffix(name, "_timeout") && !strings.HasPrefix(name, "default_transaction_") && !strings.HasPrefix(name, "tcp_")
-}
-
 func hashPlanned(settings *session.Settings, a *effects.Analyzer) (hash uint64) {
 	for name, value := range settings.All() {
-		if planMayHold(name, a) {
+		if outline.PlanMayHold(name, a) {
 			hash += session.HashPair(name, value)
 		}
 	}
@@ -47,7 +32,7 @@ func hashPlanned(settings *session.Settings, a *effects.Analyzer) (hash uint64) 
 func (s *Session) planningOf(st *session.Statement) planning {
 	w, eager := s.w, s.eagerSettings()
 	if s.pin != 0 || w.flags&effects.Opaque != 0 || s.parsesUnseen() ||
-		w.delta.Touches(func(name string) bool { return planMayHold(name, eager.analyzer) }) {
+		w.delta.Touches(func(name string) bool { return outline.PlanMayHold(name, eager.analyzer) }) {
 		return planning{pid: s.key.PID, made: st.Made}
 	}
 	return planning{values: eager.planned | 1}

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -42,13 +43,13 @@ func (s *Session) ask(req pool.Request) {
 		req.Place, req.Begun = min(req.Place, s.place), true
 	}
 	req.Begun = req.Begun || s.request.PartlyDone() || s.serves != nil || w.journal.Verifying()
-	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != replace {
+	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != reuse.Replace {
 		req.Backend = &b.Backend // see unmade.go
 	}
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
-	if req.Backend == nil && s.beginsTempSchema() {
+	if req.Backend == nil && s.needing().BeginsTempSchema() {
 		req.Backend = s.idleApart(req.Line)
 	}
 	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {
@@ -57,11 +58,11 @@ func (s *Session) ask(req pool.Request) {
 	if w.shape != nil {
 		w.shape.Name(w.first.Names)
 	}
-	req.UsesUp = w.first != nil && usesUpBackend(w.first.Statements)
-	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.isPicky()
+	req.UsesUp = w.first != nil && reuse.UsesUpBackend(w.first.Statements)
+	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.needing().Picky()
 	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
 	if req.Displaced = w.respite.take(); req.Displaced {
-		req.Urgent, req.Picky = false, s.isPicky()
+		req.Urgent, req.Picky = false, s.needing().Picky()
 	} else if !req.Picky && endsWaits(w.first) {
 		req.Urgent = true
 	}
@@ -158,7 +159,7 @@ func (r *Relay) measure(m pool.Measure) {
 // grant gives an idle backend to a request, and to those that can go out with it.
 func (r *Relay) grant(s *Session, b *Backend) {
 	switch {
-	case b.Fit(s) == replace: // it was another session's alone
+	case b.Fit(s) == reuse.Replace: // it was another session's alone
 		b.discard()
 		s.w.request.Urgent = true // its turn has come
 		r.sched.Enqueue(&s.w.request, r.now)
@@ -175,9 +176,7 @@ func (r *Relay) attach(s *Session, b *Backend, at seat) {
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.clock.Began()
 	r.counters.Waited += r.now - w.since
-	if len(w.needs.unset) > 0 {
-		b.keptFrom = w.needs.unset
-	}
+	b.reuse.ChosenFor(&w.needs)
 	b.markStart(s)
 	b.SetExempt(s.hub != nil)
 	if b.replica {
@@ -220,7 +219,7 @@ func (s *Session) release() {
 	b.NoteFreed(s.r.now)
 	i := slices.Index(b.users, s)
 	s.backend, b.users = nil, slices.Delete(b.users, i, i+1)
-	if b.private && !b.tainted {
+	if b.reuse.Private() && !b.reuse.Tainted() {
 		s.privateBackend = b
 		s.r.sched.Keep(&b.Backend)
 	}

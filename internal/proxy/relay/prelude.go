@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -16,22 +17,16 @@ var (
 // and it has no Sync, so that the client's request is skipped if it fails.
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
-	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reset
+	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reuse.Reset
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && (s.needsRights() || s.w.loginDenials > 0)
-	if b.plans.begin(); soiled {
+	if b.reuse.BeginTransaction(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
-		if now := s.class.db.analyzer.Version(); b.use.since != now || b.plans.unjudged != 0 && b.plans.unjudgedAt != now {
-			b.plans.doubt() // they may be of code that was never seen, or have names that now mean something else
-		} else if b.soiledBy == somebody {
-			b.plans.unjudged, b.plans.unjudgedAt = b.checks.Next(), now
-		}
+		b.reuse.ReviewPlans(s.class.db.analyzer.Version(), &b.checks.Checks)
 	}
-	discards := b.plans.admit(s, stmts, bind)
+	discards := b.reuse.Admit(s.needing(), &b.checks.Checks, stmts, bind)
 	if s.w.givenAll && !s.class.db.analyzer.Builtin() { // nothing of the proxy's may run later
 		discards = true
-		for of := range b.plans.under {
-			b.plans.under[of] = choice{unknownChoice, s}
-		}
+		b.reuse.PlanFor(&s.user)
 	}
 	s.doubtNamesakes()
 	kept, borrows := needed, s.borrows(needed, stmts)
@@ -41,7 +36,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	modules, proves, names := s.unloaded(stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
+	modules, proves, names := s.backend.reuse.Unloaded(s.needing(), stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -37,7 +38,7 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 	n := s.w.delta.Numerals(name)
 	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
 	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
-	n.Computed = n.Computed || set.Precise || set.MayBeNull && isCustom(name) && !st.RunsCode
+	n.Computed = n.Computed || set.Precise || set.MayBeNull && outline.IsCustom(name) && !st.RunsCode
 	n.Computed = n.Computed || set.HandedOn && len(st.Tables) > 0 // the argument may be a row's
 	n.HandedOn = n.HandedOn || set.HandedOn
 	switch text := s.w.running(); {
@@ -51,7 +52,7 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 		n.Add(text)
 	}
 	if set.ValueParam != 0 || !st.SetsSure {
-		for value := range boundValues(bind) {
+		for value := range outline.BoundValues(bind) {
 			if n.Add(value); set.HandedOn {
 				n.AddBinary(value)
 			}

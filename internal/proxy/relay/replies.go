@@ -111,7 +111,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.ReloadHeeded:
 		s.heededReload(e.oid, row.Value())
 	case exchange.SchemaClosed:
-		s.backend.plans.schemas.gotClosed(row.Value())
+		s.backend.reuse.GotClosedSchema(row.Value())
 	case exchange.SignalRights:
 		w.targets.gotRights(&row)
 	case exchange.ParseSettings:
@@ -133,7 +133,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.LocksListed:
 		s.gotLocks(e, &row)
 	case exchange.Holdings:
-		s.backend.temp.got(row)
+		s.backend.reuse.GotHoldings(row)
 		w.gotHoldings(&row)
 	case exchange.HoldingsOfText:
 		s.gotWhatTextHolds(e.role, &row)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -94,21 +95,12 @@ func (s *Session) eachReset(stmts []effects.Statement, bind []byte, yield func(n
 			}
 		}
 		for _, set := range st.Sets {
-			surely := resetsInCode(set, bind)
-			if name, known := s.settingName(set, bind); known && (surely || set.MayBeNull) {
+			surely := outline.ResetsInCode(set, bind)
+			if name, known := s.outline().SettingName(set, bind); known && (surely || set.MayBeNull) {
 				yield(name, surely || name != "application_name")
 			}
 		}
 	}
-}
-
-// resetsInCode reports whether a change is surely to the default, other than by a statement of its own.
-func resetsInCode(set effects.Setting, bind []byte) bool {
-	if set.ValueParam != 0 && len(bind) > 0 {
-		value, _ := boundValue(bind, set.ValueParam)
-		return value == nil
-	}
-	return set.Resets
 }
 
 // passedOver yields the settings that RESET ALL may leave alone, since they are at their default for now. The commit brings back the value beneath.

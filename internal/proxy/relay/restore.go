@@ -8,6 +8,8 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -54,13 +56,13 @@ func (s *Session) setAgain(name, value string, local bool) {
 	}
 	command, exact := setCommand(name, value, local)
 	mayWait := !w.queried && !s.mayStartOver() && (w.HasBlock() || w.snapshot)
-	switch secret := isCustom(name) && !s.class.db.analyzer.OfModule(name); {
-	case exact && !isCustom(name):
+	switch secret := outline.IsCustom(name) && !s.class.db.analyzer.OfModule(name); {
+	case exact && !outline.IsCustom(name):
 		s.run(s.r.control(command), exchange.Support)
 	case mayWait && secret && w.HasBlock():
 		w.putOff = append(w.putOff, startupValue{name: name, value: value, local: local})
 	case mayWait && !secret && command != nil:
-		s.backend.define(name)
+		s.backend.reuse.Define(name)
 		s.run(&session.Statement{Text: command, Types: noParameters}, exchange.Support) // which no backend keeps
 		s.run(sqlNothing, exchange.Support)                                             // and pg_stat_activity does not go on showing
 	default:
@@ -166,7 +168,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
 	switch {
 	case s.mayStartOver() && (tells || !effects.AnyQuery(stmts) && effects.AnyOf(stmts, markable|effects.Holds)):
-		return restartWith(needs{startup: w.early})
+		return restartWith(reuse.Needs{Startup: w.early})
 	case tells && s.pin != 0:
 		return refuseWith(errSnapshotTaken)
 	case tells:

@@ -176,9 +176,8 @@ func passBackend(from, to *Session) {
 	from.backend, to.backend = nil, b
 	from.setPin(0)
 	to.setPin(session.AdvisoryLocks)
-	if b.users, b.lastUser, b.soiledBy = []*Session{to}, to, to; b.use.only == from {
-		b.use.only = to
-	}
+	b.users, b.lastUser = []*Session{to}, to
+	b.reuse.HandOver(&from.user, &to.user)
 	to.kept.touch()
 }
 

@@ -212,11 +212,11 @@ func (b *Backend) arm() {
 func (s *Session) differsInSettings() bool {
 	b, eager := s.backend, s.eagerSettings()
 	for name, value := range s.settings.Unlike(&b.settings) {
-		if !eager.Has(name) && !s.w.delta.Settled(name) && (value != session.Blank || !b.defined[name]) {
+		if !eager.Has(name) && !s.w.delta.Settled(name) && (value != session.Blank || !b.reuse.Defines(name)) {
 			return true
 		}
 	}
-	for name := range b.defined {
+	for name := range b.reuse.Defined() {
 		if s.lacks(name) {
 			return true
 		}
@@ -254,7 +254,9 @@ func (b *Backend) gotCheck(msg []byte) {
 func (b *Backend) checkFailed(ran bool) {
 	const mostFailures = 1000 // each may leave a setting
 	if b.checks.Miss(ran); ran {
-		b.tainted = b.tainted || b.checks.Failures() > mostFailures
+		if b.checks.Failures() > mostFailures {
+			b.reuse.Taint()
+		}
 		b.invalidate(0)
 	}
 }
@@ -266,6 +268,6 @@ func (b *Backend) invalidate(n schemawatch.Check) {
 		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+slowestFrontier)
 	}
 	if b.checks.left {
-		b.soiledBy = somebody
+		b.reuse.LeftUnjudged()
 	}
 }

@@ -11,9 +11,6 @@ import (
 // An analysis is vouched for on a backend if the catalog has been refreshed for its names since the backend's
 // last invalidation. No transaction is answered, or leaves its backend, on any other.
 
-// somebody stands for a session that has left a backend without its statements having been vouched for.
-var somebody = new(Session)
-
 // vouched reports whether the attempt's analyses hold, as far as the backend has been checked.
 func (s *Session) vouched() bool {
 	db := s.class.db
@@ -141,7 +138,7 @@ func (s *Session) leaveUnjudged() {
 		return
 	}
 	if b.checks.left = b.checks.left || !b.checks.Answered(s.w.check); !s.vouched() {
-		b.soiledBy = somebody
+		b.reuse.LeftUnjudged()
 	}
 	for _, behind := range b.users[slices.Index(b.users, s)+1:] {
 		behind.w.behindLeaver = true
@@ -159,7 +156,7 @@ func (s *Session) followsSuspect() bool {
 	switch b := s.backend; {
 	case !s.w.read || s.pin != 0:
 		return false
-	case s.w.behindLeaver && b.soiledBy == somebody:
+	case s.w.behindLeaver && b.reuse.WasLeftUnjudged():
 		s.rerun()
 	case b.users[0] != s && b.users[0].w.check != 0:
 		s.r.rejudging = append(s.r.rejudging, s.park(forReplies))

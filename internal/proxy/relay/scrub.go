@@ -1,15 +1,16 @@
 package relay
 
 import (
+	"strings"
+
+	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
 )
-
-// What a function does to its session is predicted from its text, as of the catalog at
-// hand. A function that has just been replaced is found by the schema check. But one may build its SQL,
-// or be written in C. Once a backend has run such code, nothing on it is trusted for another session.
 
 var sqlScrub = [...]*session.Statement{
 	sqlResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
@@ -17,60 +18,75 @@ var sqlScrub = [...]*session.Statement{
 
 var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
 
-// noteSoil follows a statement that is being sent.
-func (s *Session) noteSoil(st *effects.Statement) {
-	b, unseen := s.backend, s.unseen(st)
-	if st.Traits&effects.Unread != 0 || st.RunsCode && s.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
-		b.soiledBy, b.ranUnseen = s, b.ranUnseen || unseen && s.unbounded(st)
-	}
-	s.noteTemporary(st)
-}
-
-// unbounded is false for a statement that is unseen only because its code computes names or constants.
-// Its analysis then has every object that those could be.
-func (s *Session) unbounded(st *effects.Statement) bool {
-	asWritten := *st
-	asWritten.Unseen = false
-	return st.Traits&effects.Unread != 0 || s.w.stale || s.unseen(&asWritten)
-}
-
-// mayLeaveMore reports whether code that has been analysed may leave more than is read back: a setting
-// that it changes with another role's rights or that only seems to be local, or whatever a definition does that is just being changed.
-func (s *Session) mayLeaveMore(st *effects.Statement) bool {
-	return s.w.stale || len(st.Sets) > 0
-}
-
-// history is what a backend has run since it was last scrubbed.
-type history struct {
-	any   bool
-	since effects.Version // the catalog by which the first statement was judged
-	only  *Session        // nil if there have been several
-}
-
-func (s *Session) noteUse() {
-	if u := &s.backend.use; !u.any {
-		*u = history{true, s.class.db.analyzer.Version(), s}
-	} else if u.only != s {
-		u.only = nil
-	}
-}
-
-// scrub opens a prelude with what DISCARD ALL does. Statements stay unless code may have changed them, and codeplans.go sees to plans.
+// scrub opens a prelude with what DISCARD ALL does. Statements stay unless code may have changed them, and package reuse sees to plans.
 func (s *Session) scrub() {
 	b := s.backend
-	b.soiledBy, b.use, b.seqOwner, b.seqUsed = nil, history{}, nil, false
+	b.seqOwner, b.seqUsed = nil, false
 	b.checks.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
-	b.temp.changeHands()
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
 		s.run(st, exchange.Prelude)
 	}
-	if s.class.db.analyzer.Builtin() {
-		return // it has no code that could prepare a statement
-	}
-	if b.ranUnseen {
-		b.ranUnseen = false
+	if b.reuse.Scrub(s.class.db.analyzer) {
 		s.run(sqlDeallocateAll, exchange.Prelude)
 		clear(b.statements)
+	}
+}
+
+var sqlDiscardPlans = session.Own("DISCARD PLANS")
+
+func (s *Session) discardPlans(role exchange.Role) {
+	s.run(sqlDiscardPlans, role).reads = exchange.PlansDiscarded
+}
+
+// runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
+func (s *Session) runAheadOf(stmts []effects.Statement, send func(exchange.Role)) {
+	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !effects.AnyOf(stmts, effects.NeedsBlock)) {
+		send(exchange.Support)
+		return
+	}
+	s.run(sqlBegin, exchange.Prelude) // with no level, since a Parse may have taken the snapshot
+	send(exchange.Prelude)
+	s.run(sqlCommit, exchange.Prelude)
+	s.w.flight.Committed()
+}
+
+// idleApart returns the backend that has been set apart, suits the session and was used last, or nil.
+func (s *Session) idleApart(l *pool.Line) (latest *pool.Backend) {
+	for _, b := range s.r.backends {
+		if b.reuse.IsApart() && b.Line == l && b.State == pool.Idle && (latest == nil || b.Since > latest.Since) && b.Fit(s) != reuse.Replace {
+			latest = &b.Backend
+		}
+	}
+	return latest
+}
+
+// noteSchemaAsked has the epilogue look for a temporary schema that current_schema() may make under a path which ends with the transaction.
+func (w *work) noteSchemaAsked(st *effects.Statement) {
+	if st.Traits&effects.AsksSchema != 0 && !w.replica && (st.Traits&effects.HasTemporaryPath != 0 || w.anywhere || strings.Contains(strings.ToLower(w.spelt), "pg_temp")) {
+		w.flags |= effects.Holds
+	}
+}
+
+var discardTemp = wire.AppendText(nil, wire.Query, []byte("DISCARD TEMP"))
+
+// dropTemporaries drops the temporary objects of a session that ends between transactions, as its own process would, if the backend can then serve another.
+func (s *Session) dropTemporaries() {
+	b := s.backend
+	if b == nil || s.pin != session.TemporaryObjects || s.w != nil && s.w.started || b.State != pool.Busy || !b.reuse.Shared() || b.settings.Has("temp_buffers") {
+		return
+	}
+	b.sendAlone(discardTemp, expect{role: exchange.Support}) // what made them has left it to be scrubbed
+	s.setPin(0)
+}
+
+// loadModules has the backend load the libraries of these functions.
+func (s *Session) loadModules(functions []uint32, role exchange.Role) {
+	b, db := s.backend, s.class.db
+	for _, oid := range functions {
+		s.run(s.r.control([]byte(probe.Load(oid, db.analyzer.RunsDo()))), role).reads = exchange.ModuleLoaded
+		if b.changesSeen() >= db.changes { // or a standby may yet lack the function
+			b.reuse.Loads(oid)
+		}
 	}
 }

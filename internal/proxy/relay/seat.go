@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/effects"
 )
@@ -35,8 +36,7 @@ type queuing struct {
 
 // placing is where the attempts of a transaction may not run, after what the earlier ones met.
 type placing struct {
-	likesFresh  bool // see wouldLikeFresh
-	needs       needs
+	needs       reuse.Needs
 	opener      string // the shape of the read with which its block began, if that bears on those
 	unstacked   bool
 	givenAll    bool         // its backend gets every setting beforehand, however many there are

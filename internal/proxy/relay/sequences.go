@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -205,7 +206,7 @@ func (s *Session) noteParseDraws(stmts []effects.Statement) {
 // noteBoundDraws adds the sequences that a statement's parameters name to those that are read back.
 func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 	for i := 0; i < len(st.Draws) && len(bind) > 0; i++ {
-		value, isBinary := boundValue(bind, st.Draws[i])
+		value, isBinary := exchange.BoundValue(bind, st.Draws[i])
 		names := []string{string(value)}
 		if isBinary && len(value) == 4 { // it may be a regclass
 			names = append(names, strconv.FormatUint(uint64(binary.BigEndian.Uint32(value)), 10))
@@ -219,7 +220,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
-	attached := s.backend != nil && s.backend.plans.triggers.attached != noSettings // a temporary view may hide a table
+	attached := s.backend != nil && s.backend.triggers.attached != noSettings // a temporary view may hide a table
 	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || attached) && !effects.IsBare(st) && s.unseen(st)
 }
 
@@ -237,7 +238,7 @@ func (s *Session) drawnBy(st *effects.Statement) []uint32 {
 
 // reachedBy is a guess. It leaves out only sequences of which the session has no value, so a wrong one costs an error from currval.
 func (s *Session) reachedBy(st *effects.Statement) []uint32 {
-	if !st.Namesakes || s.w.delta.Touches(isPath) || setsPath(st) {
+	if !st.Namesakes || s.w.delta.Touches(outline.IsPath) || setsPath(st) {
 		return st.Sequences
 	}
 	a, path, written := s.class.db.analyzer, s.searchPath(), effects.Qualifiers(s.w.running(), s.told.Lexing)
@@ -276,10 +277,8 @@ func (s *Session) leadsTo(path, schema string) bool {
 }
 
 func setsPath(st *effects.Statement) bool {
-	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return isPath(set.Name) })
+	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return outline.IsPath(set.Name) })
 }
-
-func isPath(name string) bool { return name == "search_path" || name == "" }
 
 // searchPath is empty if the session goes by the server's.
 func (s *Session) searchPath() string {

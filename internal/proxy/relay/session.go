@@ -9,6 +9,8 @@ import (
 	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/reloads"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -78,13 +80,10 @@ type Session struct {
 	migrating    bool  // its last transaction changed the schema
 
 	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
-	codeRuns       []uint32 // in order, the shapes and nodes for which it has heeded any reload
+	codeRuns       reloads.Heeded
 	privateBackend *Backend // the last that it has made unfit for others
 	hiddenOn       *Backend // the one that has run all of its code that can make any setting, if one has
-	hasTempSchema  bool     // it may have made one
-
-	compilesAnew bool // its next transaction takes no function that another session has compiled
-	pinnedBefore bool // see wouldLikeFresh
+	user           reuse.User
 }
 
 // NewSession returns a session, which does nothing until Start.

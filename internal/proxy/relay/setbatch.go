@@ -57,7 +57,7 @@ func (b *setBatch) add(name string, value *string) {
 	start := len(b.text)
 	b.text = append(b.text, name...)
 	b.args = append(b.args, b.text[start:], nil)
-	b.s.backend.define(name)
+	b.s.backend.reuse.Define(name)
 	if start = len(b.text); value != nil && *value != session.Blank {
 		b.text = append(b.text, *value...)
 		b.args[len(b.args)-1] = b.text[start:]
@@ -121,7 +121,7 @@ func (s *Session) gotValues(names string, row *wire.Reader) {
 		if value := row.Value(); value != nil {
 			w.delta.Read(name, new(s.r.shareText(value)))
 		} else if w.delta.Read(name, nil); !w.seat.followed() { // the next session may have been sent it since
-			s.backend.noteAbsent(name)
+			s.backend.reuse.NoteAbsent(name)
 		}
 	}
 }

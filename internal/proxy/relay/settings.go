@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +8,8 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -26,7 +27,7 @@ type eagerSettings struct {
 	context     uint64 // identifies those that can affect how text is parsed
 	planned     uint64 // and those that a plan may hold
 	storing     uint64 // see hashStoring
-	aspects     [aspects]uint64
+	aspects     reuse.Aspects
 	agreed      uint64 // identifies a backend's parameters and the client's that differed only by these
 	schemas     uint32 // identifies the search path, as far as it names schemas that exist
 	isolation   effects.Isolation
@@ -44,13 +45,13 @@ func (s *Session) eagerSettings() *eagerSettings {
 		eager.Pack()
 		// The server plans a statement again if the path leads to other schemas than
 		// last time. So sessions share statements when theirs lead to the same.
-		parsing, schemas := eager.Only(affectsParsing), uint64(0)
+		parsing, schemas := eager.Only(outline.AffectsParsing), uint64(0)
 		if path, has := parsing.Get("search_path"); has {
 			path = a.KnownSchemas(path)
 			parsing.Set("search_path", path)
 			schemas = session.HashPair("search_path", path)
 		}
-		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: hashAspects(&eager, a), schemas: uint32(schemas)}
+		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: reuse.HashAspects(&eager, a), schemas: uint32(schemas)}
 		s.eager.storing = hashStoring(&eager)
 		if level, has := eager.Get("default_transaction_isolation"); has && block.IsSnapshot(level) {
 			s.eager.isolation = effects.Snapshot
@@ -59,16 +60,6 @@ func (s *Session) eagerSettings() *eagerSettings {
 		}
 	}
 	return &s.eager
-}
-
-func affectsParsing(name string) bool {
-	switch name {
-	case "search_path", "role", "session_authorization", "datestyle", "intervalstyle", "timezone", "timezone_abbreviations",
-		"client_encoding", "standard_conforming_strings", "backslash_quote", "transform_null_equals", "array_nulls",
-		"lc_monetary", "xmloption":
-		return true
-	}
-	return false
 }
 
 // followSavepoint keeps the changes in step with a savepoint command that has
@@ -87,54 +78,6 @@ func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 // notYetBound stands for the Bind of a statement that is only being prepared or described.
 var notYetBound = []byte{}
 
-// settingName returns the name of a setting, which may be a bound value.
-func (s *Session) settingName(set effects.Setting, bind []byte) (name string, known bool) {
-	if set.Param == 0 {
-		return set.Name, true
-	}
-	if len(bind) == 0 {
-		return "", bind != nil
-	}
-	value, _ := boundValue(bind, set.Param)
-	if !effects.IsASCII(value) && !s.reported().Lexing.Verbatim {
-		return "", false // a name is kept in the database's encoding
-	}
-	return set.Prefix + effects.LowerASCII(string(value)), true
-}
-
-func boundValue(bind []byte, param int) (value []byte, binary bool) {
-	return exchange.BoundValue(bind, param)
-}
-
-// boundValues yields all of them, if there is a Bind.
-func boundValues(bind []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		if len(bind) == 0 {
-			return
-		}
-		values := parameters(bind)
-		for range values.Uint16() {
-			if !yield(values.Value()) {
-				return
-			}
-		}
-	}
-}
-
-// withBoundScope settles whether a change is local, if a bound value plainly says.
-func withBoundScope(set effects.Setting, bind []byte) effects.Setting {
-	if set.Local || set.LocalParam == 0 || len(bind) == 0 {
-		return set
-	}
-	switch value, binary := boundValue(bind, set.LocalParam); {
-	case binary && len(value) == 1 && value[0] <= 1:
-		set.Local, set.MayBeLocal = value[0] == 1, false
-	case !binary && slices.Contains([]string{"t", "true", "f", "false"}, string(value)):
-		set.Local, set.MayBeLocal = value[0] == 't', false
-	}
-	return set
-}
-
 // noteSettings records the names that a statement may change.
 func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	w := s.w
@@ -146,7 +89,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		w.unreported = true
 	}
 	for _, set := range st.Sets {
-		name, known := s.settingName(set, bind)
+		name, known := s.outline().SettingName(set, bind)
 		switch {
 		case !known:
 			w.flags, w.blind = w.flags|effects.Opaque, true
@@ -161,14 +104,14 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			w.unreported = w.unreported || slices.ContainsFunc(session.ParseTime, func(other string) bool { return strings.EqualFold(name, other) })
 
 			kind := session.Assigned
-			if set = withBoundScope(set, bind); set.Local {
+			if set = outline.WithBoundScope(set, bind); set.Local {
 				kind = session.Localized
 			}
 			w.triggersMaySet = w.triggersMaySet || !set.Local && st.Flags&effects.Writes != 0
 			if set.MayBeLocal {
 				w.delta.Add(session.Unsure, name)
 			}
-			if (set.Local || set.MayBeLocal) && (set.MayBeNull || set.Reset || resetsInCode(set, bind)) {
+			if (set.Local || set.MayBeLocal) && (set.MayBeNull || set.Reset || outline.ResetsInCode(set, bind)) {
 				w.delta.Add(session.LocalDefault, name)
 			}
 			if st.Assigns && w.Script.Active() && !w.HasBlock() {
@@ -179,7 +122,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			} else {
 				s.assign(name, set.Reset)
 			}
-			if !set.Local && !st.IsSet && (st.RunsCode || !st.SetsSure || set.MayBeNull || resetsInCode(set, bind)) {
+			if !set.Local && !st.IsSet && (st.RunsCode || !st.SetsSure || set.MayBeNull || outline.ResetsInCode(set, bind)) {
 				s.noteSetByCode(name)
 			}
 			if !set.Local {
@@ -224,7 +167,7 @@ func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name 
 		}
 		for _, list := range [...][]effects.Setting{st.Gets, st.Sets} {
 			for _, set := range list {
-				name, known := s.settingName(set, bind)
+				name, known := s.outline().SettingName(set, bind)
 				if !known {
 					return true
 				}
@@ -270,7 +213,7 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 		case !w.delta.Settled(name):
 			s.set(name, &value, false, exchange.Support)
 			w.delta.Append(session.Lent, name)
-		case !held && isCustom(name) && !w.delta.Has(session.Lent|session.Changed, name):
+		case !held && outline.IsCustom(name) && !w.delta.Has(session.Lent|session.Changed, name):
 			s.set(name, nil, true, exchange.Support) // RESET ALL has left it empty, but the backend may not know it
 		}
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -18,7 +19,7 @@ func (s *Session) checkShadowed(stmts []effects.Statement) step {
 		if st.Traits&effects.MakesSystemName != 0 && ((st.Flags|w.flags)&effects.Acquires != 0 || s.pin&session.TemporaryObjects != 0 || s.leadsTo(s.searchPath(), "pg_temp")) {
 			return refuseWith(errTemporaryNamesake)
 		}
-		if st.Needs != 0 && (moved || w.delta.Touches(isPath)) {
+		if st.Needs != 0 && (moved || w.delta.Touches(outline.IsPath)) {
 			if view := a.MayBeShadowed(w.text, s.told.Lexing); view != "" {
 				return refuseWith(errMayBeShadowed(view))
 			}

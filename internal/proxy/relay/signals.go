@@ -190,7 +190,8 @@ func (r *Relay) deliverSignals(signals []control.Signal, a control.Answer, done 
 		if b.replica || !terminates[b.id.PID+probe.SparePIDs] {
 			continue
 		}
-		if b.tainted, left = true, append(left, b); b.State == pool.Idle {
+		b.reuse.Taint()
+		if left = append(left, b); b.State == pool.Idle {
 			b.retire()
 		} else {
 			b.offer() // whoever has it keeps it for now
@@ -217,7 +218,7 @@ func (s *Session) terminated() {
 	alone := b != nil && !b.replica && len(b.users) == 1
 	acting := w != nil && (w.commit.Token != 0 || !w.commit.Covered() && (w.flight.Pending() > 0 || w.commit.Ending()))
 	if s.doom.Seal(failure.Shutdown); alone && (s.pin != 0 || w != nil && w.started) {
-		b.tainted = true
+		b.reuse.Taint()
 	}
 	switch {
 	case acting && alone && w.flight.Pending() > 0:

@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -92,7 +93,7 @@ func (s *Session) runPiece() {
 		end = len(all)
 	}
 	for newRole := false; end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.Next():end], all[end:]); end++ {
-		if newRole = newRole || setsRole(all[end-1]); newRole && all[end].TypeSchemas != nil {
+		if newRole = newRole || reuse.SetsRole(all[end-1]); newRole && all[end].TypeSchemas != nil {
 			break // see checkSchemaRights
 		}
 	}

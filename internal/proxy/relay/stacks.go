@@ -45,7 +45,7 @@ func (r *Relay) watchStack(b *Backend) {
 // takesRead reports whether a read may go behind all that the backend has been sent.
 func (b *Backend) takesRead(last *Session) bool {
 	w := last.w
-	return len(b.users) < b.r.cfg.StackDepth && w.stackable() && w.flight.Draining() && !w.flight.Open() && b.cancels == 0 && !b.private
+	return len(b.users) < b.r.cfg.StackDepth && w.stackable() && w.flight.Draining() && !w.flight.Open() && b.cancels == 0 && !b.reuse.Private()
 }
 
 // markStart sends a Sync ahead of a read that is too costly to stack, if others

@@ -7,6 +7,8 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -21,7 +23,7 @@ type prepared struct {
 	since   uint64             // the changes to the catalog that the server had when it parsed it
 	st      *session.Statement // only for one under the client's own name
 
-	period   *configPeriod      // in which it was parsed
+	period   *reloads.Period    // in which it was parsed
 	parsedAt int64              // as session.Statement.Made
 	planning planning           // under which it has been bound
 	awaited  *session.Statement // whose Parse may yet be skipped, which would leave an older copy there
@@ -30,7 +32,7 @@ type prepared struct {
 // standsFor reports whether a copy is recent enough. The server does not parse it again
 // when a name comes to mean something else, as by a new overload or a table earlier in the path.
 func (p *prepared) standsFor(st *session.Statement) bool {
-	return p != nil && !p.doubted && p.since >= st.Since && p.period.covers(st) && (p.parsedAt >= st.Made || !mayNameInConstant(st))
+	return p != nil && !p.doubted && p.since >= st.Since && p.period.Covers(st) && (p.parsedAt >= st.Made || !mayNameInConstant(st))
 }
 
 // mayNameInConstant reports whether a constant may stand for whichever role, label or other object had a name at the time of the Parse.
@@ -74,7 +76,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	}
 	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.changes
 	context := st.Parsed.ParseHash + s.eagerSettings().context
-	if s.w.delta.Touches(affectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
+	if s.w.delta.Touches(outline.AffectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
 		s.readsClockWhenParsed(st) {
 		s.r.serial++
 		context += s.r.serial // what it means cannot be told from here, so it is not shared
@@ -151,7 +153,7 @@ func (s *Session) prepare(st *session.Statement, role exchange.Role) {
 			p = new(prepared)
 			b.statements[name] = p
 		}
-		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.period(), parsedAt: max(st.Made, s.r.world.Clock().UnixMicro())}); described && s.w.short && s.mayBeSkipped() {
+		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.Period(), parsedAt: max(st.Made, s.r.world.Clock().UnixMicro())}); described && s.w.short && s.mayBeSkipped() {
 			p.awaited = st
 		}
 	}
@@ -364,7 +366,7 @@ func (s *Session) keepUnderOwnName(name string, st *session.Statement) {
 	b := s.backend
 	b.statements[name] = &prepared{st: st, used: b.uses}
 	if !effects.IsASCII(name) {
-		b.soiledBy, b.ranUnseen = s, true
+		b.reuse.SoilStatements(&s.user)
 	}
 }
 

@@ -29,17 +29,17 @@ const (
 func (b *Backend) offer() {
 	switch {
 	case b.State != pool.Busy || len(b.users) > 0:
-	case b.tainted && b.queue.Len() > 0:
+	case b.reuse.Tainted() && b.queue.Len() > 0:
 		b.desert()
 	case b.queue.Len() > 0 || b.cancels > 0:
-	case b.tainted:
+	case b.reuse.Tainted():
 		b.discard()
 	case b.status != 'I' || b.standby && !b.replica:
 		b.retire()
 	case b.replica && !b.standby:
 		b.enter(pool.Carried) // it has been promoted, and word of that is on its way
 	default:
-		if b.enter(pool.Idle); b.temp.isApart() {
+		if b.enter(pool.Idle); b.reuse.IsApart() {
 			b.r.sched.SetApart(&b.Backend)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -53,9 +54,9 @@ func (s *Session) noteSteering(stmts []effects.Statement, bind []byte, inSight b
 		w.resets = w.resets || st.Flags&effects.ResetsAll != 0
 		for _, set := range st.Sets {
 			w.resets = w.resets || set.Reset || set.Resets
-			name, _ := s.settingName(set, bind)
+			name, _ := s.outline().SettingName(set, bind)
 			if w.becomes = w.becomes || slices.Contains(identity[:], name) && !set.Reset; set.ValueParam != 0 && len(bind) > 0 && effects.Steers(name) {
-				value, _ := boundValue(bind, set.ValueParam)
+				value, _ := exchange.BoundValue(bind, set.ValueParam)
 				words += " " + string(value)
 			}
 		}

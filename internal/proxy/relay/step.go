@@ -1,12 +1,15 @@
 package relay
 
-import "holdfast/internal/shared/wire"
+import (
+	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/shared/wire"
+)
 
 // A step is what a check says must happen before statements are sent. Checks only answer, and take acts.
 type step struct {
 	kind  stepKind
 	until wait        // of a wait
-	needs needs       // that a restart adds to the transaction's
+	needs reuse.Needs // that a restart adds to the transaction's
 	err   *wire.Error // of a refusal
 }
 
@@ -22,10 +25,10 @@ const (
 	giveUp           // the transaction
 )
 
-func waitUntil(event wait) step     { return step{kind: waitFor, until: event} }
-func restartWith(more needs) step   { return step{kind: restart, needs: more} }
-func refuseWith(e *wire.Error) step { return step{kind: refuse, err: e} }
-func giveUpWith(e *wire.Error) step { return step{kind: giveUp, err: e} }
+func waitUntil(event wait) step         { return step{kind: waitFor, until: event} }
+func restartWith(more reuse.Needs) step { return step{kind: restart, needs: more} }
+func refuseWith(e *wire.Error) step     { return step{kind: refuse, err: e} }
+func giveUpWith(e *wire.Error) step     { return step{kind: giveUp, err: e} }
 
 // take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
 func (s *Session) take(next step) bool {
@@ -53,8 +56,8 @@ func (s *Session) take(next step) bool {
 	return false
 }
 
-// restart has the transaction begin again, on a backend that meets more needs.
-func (s *Session) restart(more needs) {
+// restart has the transaction begin again, on a backend that meets more reuse.Needs.
+func (s *Session) restart(more reuse.Needs) {
 	w := s.w
 	w.foreseen = false // so that the checks find the same needs again after a wait
 	if w.started && !s.caughtUp() {
@@ -64,8 +67,8 @@ func (s *Session) restart(more needs) {
 		s.rerun()
 		return
 	}
-	if b := s.backend; s.isPicky() && s.r.sched.Shun(&b.Backend) {
-		b.tainted = true
+	if b := s.backend; s.needing().Picky() && s.r.sched.Shun(&b.Backend) {
+		b.reuse.Taint()
 	}
 	w.seat, w.unstacked, w.short = alone, true, false
 	s.release()

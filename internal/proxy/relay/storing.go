@@ -5,7 +5,6 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 )
 
@@ -34,7 +33,7 @@ func hashStoring(settings *session.Settings) (hash uint64) {
 func (s *Session) factsForHash() probe.Facts {
 	w, b := s.w, s.backend
 	if b.storing.own = s.eagerSettings().storing; s.pin != 0 || w.stale || w.recovered || w.flags&lasting != 0 ||
-		len(w.doubts.starts) > 0 || b.plans.traits&effects.Unread != 0 || b.soiledBy != nil || w.delta.Touches(isStoring) {
+		len(w.doubts.starts) > 0 || b.reuse.MayHaveAnySetting() || w.delta.Touches(isStoring) {
 		b.storing.own = 0
 	}
 	if b.storingHash = s.class.storingHashes[b.storing]; b.storingHash != nil {

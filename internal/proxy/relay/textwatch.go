@@ -59,7 +59,7 @@ func (t *textWatch) sendAhead(s *Session, stmts []effects.Statement, lasting boo
 		return
 	}
 	// A library that is not known may take any prefix, whenever it is first used.
-	unknown := slices.DeleteFunc(a.ModulesOf(effects.Setting{}), func(oid uint32) bool { return slices.Contains(b.modules, oid) })
+	unknown := b.reuse.UnknownModules(a)
 	lists := !unchecked && a.ListsSettings() && (len(unknown) > 0 || b.baseline.asOf != a.Version() || w.flags&effects.Schema != 0)
 	s.runAheadOf(stmts, func(role exchange.Role) {
 		if lists {

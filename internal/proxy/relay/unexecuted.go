@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"bytes"
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -22,14 +22,15 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 	if body := s.executes(st); body != nil {
 		st, bind = &body[0], nil
 	}
-	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.analyzer.Builtin() || executesNext(portal.String(), rest) {
+	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.analyzer.Builtin() || outline.ExecutesNext(portal.String(), rest) {
 		return
 	}
 	for _, set := range st.Sets {
-		name, _ := s.settingName(set, bind)
+		name, _ := s.outline().SettingName(set, bind)
 		s.class.db.noteUsedName(name)
 	}
-	w.doubts.unnamed, w.doubts.unnamedUnread, s.backend.soiledBy = max(w.doubts.unnamed, speltSettings), true, s
+	w.doubts.unnamed, w.doubts.unnamedUnread = max(w.doubts.unnamed, speltSettings), true
+	s.backend.reuse.Soil(&s.user)
 }
 
 // noteFetchedPortals follows a statement that may run one. What cannot be read back stays with the backend.
@@ -42,15 +43,6 @@ func (w *work) noteFetchedPortals() {
 func changesSettings(st *effects.Statement) bool {
 	return st.Flags&effects.Opaque != 0 || st.Splices || st.Traits&effects.SetsUnnamed != 0 ||
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local })
-}
-
-func executesNext(portal, input []byte) bool {
-	for msg := range wire.Messages(input) {
-		if body := wire.Body(msg); msg[0] != wire.Describe {
-			return msg[0] == wire.Execute && bytes.Equal(body.String(), portal)
-		}
-	}
-	return false
 }
 
 // typesKeepSettings refuses a statement whose parameter has a type that its analysis does not know of,

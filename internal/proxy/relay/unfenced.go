@@ -16,7 +16,7 @@ type parting struct {
 }
 
 func (b *Backend) mayHoldLocks() bool {
-	return b.status != wire.Idle || b.queue.Len() > 0 || b.tainted || len(b.users) > 0
+	return b.status != wire.Idle || b.queue.Len() > 0 || b.reuse.Tainted() || len(b.users) > 0
 }
 
 // noteUnfenced follows the end of a connection.

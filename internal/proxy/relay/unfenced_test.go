@@ -29,7 +29,10 @@ func TestABackendThatNeverHeardOfItsClientsEndIsFenced(t *testing.T) {
 		client := w.newClient()
 		client.query("begin; " + lockRow)
 		b, servers := client.s.backend, w.servers
-		if b.tainted = c.retired; c.cut {
+		if c.retired {
+			b.reuse.Taint()
+		}
+		if c.cut {
 			w.servers = nil
 		}
 		client.s.Closed()

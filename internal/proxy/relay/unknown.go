@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -47,8 +48,6 @@ type doubts struct {
 
 // nameUse is what the sessions of a class have lately met with custom settings.
 type nameUse struct {
-	soughtAt time.Duration            // when one last needed a backend that lacks some
-	modules  []effects.Setting        // of modules, which blocks have named after their first statement
 	missedAt map[string]time.Duration // when a statement that might have made a setting last did not, or not surely
 }
 
@@ -85,7 +84,7 @@ func (c *class) hasDefault(name string) bool {
 
 // mayBeFirst reports whether a statement that makes a setting may be the session's first to do so.
 func (s *Session) mayBeFirst(name string) bool {
-	return isCustom(name) && (s.lacks(name) || s.isUnknown(name))
+	return outline.IsCustom(name) && (s.lacks(name) || s.isUnknown(name))
 }
 
 // hasStrictReader reports whether anything is known to read a setting so that it can tell NULL from empty.
@@ -106,7 +105,7 @@ func (s *Session) eachFirstSet(stmts []effects.Statement, bind []byte, yield fun
 			st, sets, values, sure = &body[0], slices.Concat(sets, body[0].Sets), nil, false
 		}
 		for _, set := range sets {
-			if name, _ := s.settingName(set, values); s.mayBeFirst(name) {
+			if name, _ := s.outline().SettingName(set, values); s.mayBeFirst(name) {
 				yield(name, set, st, sure)
 			}
 		}
@@ -124,7 +123,7 @@ func (s *Session) noteFirstSets(stmts []effects.Statement, bind []byte) {
 	k := &w.doubts
 	s.eachFirstSet(stmts, bind, func(name string, _ effects.Setting, st *effects.Statement, sure bool) {
 		unknown := s.isUnknown(name)
-		known := unknown || s.backend.knows(name)
+		known := unknown || s.backend.reuse.Knows(name)
 		switch w.delta.Expect(name, known); {
 		case sure:
 			w.delta.Add(session.Sure, name)
@@ -148,7 +147,7 @@ func (s *Session) maySkipNew(st *effects.Statement) bool {
 // needsMarker reports whether only a marker could show if statements make a setting.
 func (s *Session) needsMarker(stmts []effects.Statement) (needs bool) {
 	s.eachFirstSet(stmts, nil, func(name string, _ effects.Setting, _ *effects.Statement, sure bool) {
-		needs = needs || !sure && s.backend.knows(name)
+		needs = needs || !sure && s.backend.reuse.Knows(name)
 	})
 	return needs
 }
@@ -178,7 +177,7 @@ func (s *Session) readDoubts(next []effects.Statement, bind []byte) {
 	for _, name := range s.unknownReads(next, bind) { // a cursor, for one, may have made it since
 		w.delta.Expect(name, true)
 		w.delta.Make(name)
-		s.backend.define(name)
+		s.backend.reuse.Define(name)
 		k.others = append(k.others, name)
 	}
 	if k.asked = len(k.marked)+len(k.others) > 0; k.asked {
@@ -199,7 +198,7 @@ func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
 	if s.readDoubts(next, bind); len(k.marked)+len(k.others) == 0 || k.asked && !s.caughtUp() {
 		return !k.asked
 	}
-	for _, name := range sortedUnion(k.marked, k.others) {
+	for _, name := range outline.SortedUnion(k.marked, k.others) {
 		switch value, read := w.delta.Take(name); {
 		case !read:
 		case value == nil:
@@ -240,12 +239,12 @@ func (s *Session) unknownReads(stmts []effects.Statement, bind []byte) (names []
 	named := slices.DeleteFunc(slices.Clone(s.unknown), func(entry string) bool { return strings.ContainsAny(entry, anyRest+followed) })
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			if name, _ := s.settingName(get, bind); isCustom(name) && !get.Computed {
+			if name, _ := s.outline().SettingName(get, bind); outline.IsCustom(name) && !get.Computed {
 				named = append(named, name)
 			}
 		}
 	}
-	for _, name := range sortedUnion(named, s.w.delta.Made) {
+	for _, name := range outline.SortedUnion(named, s.w.delta.Made) {
 		for i := range stmts {
 			if stmts[i].Kind != effects.Prepare && s.isUnknown(name) && s.reads(&stmts[i], name, bind) && !setsSurely(stmts[:i], name) {
 				names = append(names, name)
@@ -276,7 +275,7 @@ func (s *Session) precautions(stmts []effects.Statement, bind []byte) (names []s
 		return nil
 	}
 	s.eachFirstSet(stmts, bind, func(name string, set effects.Setting, st *effects.Statement, sure bool) {
-		if sure || !s.lacks(name) || !s.backend.knows(name) || slices.Contains(w.needs.unset, name) {
+		if sure || !s.lacks(name) || !s.backend.reuse.Knows(name) || slices.Contains(w.needs.Unset, name) {
 			return
 		}
 		read := s.hasStrictReader(name)

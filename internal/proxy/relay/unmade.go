@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -23,21 +24,21 @@ type unaskedRead struct {
 
 // unaskedReads returns those of some statements, and has the names that they read asked for from now on.
 func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []unaskedRead) {
-	db, t := s.class.db, &s.backend.plans.triggers
+	db, t := s.class.db, &s.backend.triggers
 	asked, hid := s.askedNames()
 	for i := range stmts {
 		st := &stmts[i]
 		runs := st.Kind != effects.Prepare && (bind == nil || len(bind) > 0 || st.Shows)
 		for _, get := range t.getsOf(st, s.w) {
-			name, known := s.settingName(get, bind)
-			foreign := !get.Lenient && !t.by.isFreeFor(s)
+			name, known := s.outline().SettingName(get, bind)
+			foreign := !get.Lenient && !t.by.IsFreeFor(&s.user)
 			if get.Computed || !known {
 				if runs && !st.Splices && (hid || foreign) { // what free text reads cannot be told in any case
 					reads = append(reads, unaskedRead{own: hid})
 				}
 				continue
 			}
-			if !isCustom(name) {
+			if !outline.IsCustom(name) {
 				continue
 			}
 			db.noteUsedName(name)
@@ -59,7 +60,7 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 		switch {
 		case askable && (!read.own || s.backend == home):
 		case !read.own:
-			return s.needsFreshBackend(errMadeByAnother)
+			return stepOf(s.needing().NeedsFreshBackend(errMadeByAnother))
 		case askable && w.replica && home != nil && home.State < pool.Closing:
 			return step{kind: restartAsWrite}
 		default:
@@ -72,7 +73,7 @@ func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
 // askUnnamed asks about the others, once the backend has the session's state.
 func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
 	w, b := s.w, s.backend
-	if w.Status() == wire.Failed || s.hiddenOn != b && b.plans.triggers.by.isFreeFor(s) {
+	if w.Status() == wire.Failed || s.hiddenOn != b && b.triggers.by.IsFreeFor(&s.user) {
 		return step{}
 	}
 	var unread []string
@@ -106,9 +107,9 @@ func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
 			emptied = append(emptied, read.name)
 			fallthrough
 		default:
-			b.define(read.name)
+			b.reuse.Define(read.name)
 		}
-		b.plans.triggers.asked = sortedUnion(b.plans.triggers.asked, []string{read.name})
+		b.triggers.asked = outline.SortedUnion(b.triggers.asked, []string{read.name})
 	}
 	if emptied != nil {
 		return refuseWith(errMadeUnseen(slices.Min(emptied)))

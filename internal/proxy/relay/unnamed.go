@@ -9,6 +9,8 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -34,9 +36,9 @@ const askedSince = "?" + followed
 
 // unnamedTriggers is what the statements that reach anySettings may have left on a backend. A scrub empties a custom setting, but the backend keeps its name.
 type unnamedTriggers struct {
-	by     choice   // who has run them
-	unread *Session // who has since the backend last answered
-	asked  []string // in order, the names that are known to have been made or not
+	by     reuse.Choice // who has run them
+	unread *Session     // who has since the backend last answered
+	asked  []string     // in order, the names that are known to have been made or not
 	asking []string
 
 	attached settingsReach // of its session's statements, by objects that are temporary or not committed
@@ -44,7 +46,7 @@ type unnamedTriggers struct {
 }
 
 func (t *unnamedTriggers) fire(s *Session) {
-	if t.by.note(s, unknownChoice); t.unread != nil && t.unread != s {
+	if t.by.Note(&s.user, reuse.UnknownChoice); t.unread != nil && t.unread != s {
 		t.asked = nil
 	}
 	t.unread = s
@@ -96,12 +98,12 @@ func (s *Session) addAsked(name string) {
 func isAskedList(entry string) bool { return strings.HasPrefix(entry, askedSince) }
 
 func mayAskFor(name string) bool {
-	return isCustom(name) && effects.IsASCII(name) && !strings.ContainsAny(name, " \x00"+anyRest)
+	return outline.IsCustom(name) && effects.IsASCII(name) && !strings.ContainsAny(name, " \x00"+anyRest)
 }
 
 // noteUnnamed follows a statement that is being executed.
 func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
-	k, t, a, reach := &s.w.doubts, &s.backend.plans.triggers, s.class.db.analyzer, noSettings
+	k, t, a, reach := &s.w.doubts, &s.backend.triggers, s.class.db.analyzer, noSettings
 	if a.Builtin() {
 		return
 	}
@@ -119,7 +121,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	hidden := st.Splices && s.hidesText(st, bind)
 	if text.watch.noteRun(st, hidden || text.ran && st.Fetches); st.Splices {
 		more := s.noteSpelt(s.w.running()) || hidden
-		for value := range boundValues(bind) {
+		for value := range outline.BoundValues(bind) {
 			more = s.noteSpelt(value) || more
 		}
 		if reach = max(reach, speltSettings); more {
@@ -155,7 +157,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 
 // noteAttached follows DDL through whose object a later statement may run code.
 func (s *Session) noteAttached() {
-	t, text := &s.backend.plans.triggers, s.w.running()
+	t, text := &s.backend.triggers, s.w.running()
 	if t.attached == noSettings {
 		t.reads = nil
 	}
@@ -165,7 +167,7 @@ func (s *Session) noteAttached() {
 	}
 	for _, name := range effects.SettingsReadIn(string(text[:min(len(text), longestSpelt)])) {
 		s.class.db.noteUsedName(name)
-		t.reads = sortedUnion(t.reads, []string{name})
+		t.reads = outline.SortedUnion(t.reads, []string{name})
 	}
 }
 
@@ -187,7 +189,7 @@ func (s *Session) noteUncataloguedCode(st *effects.Statement) {
 // mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.
 func (s *Session) mayBeChangedToo(name string) bool {
 	k := &s.w.doubts
-	return k.unnamed == anySettings || s.backend.plans.triggers.attached != noSettings &&
+	return k.unnamed == anySettings || s.backend.triggers.attached != noSettings &&
 		(s.class.db.analyzer.SpellsChange(name) || k.spelt.Has(name) && s.w.delta.Masked(name))
 }
 
@@ -223,11 +225,11 @@ func (s *Session) readUnnamed(role exchange.Role) {
 	for name := range s.settings.All() {
 		names = append(names, name)
 	}
-	names = slices.DeleteFunc(sortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), append(changed, read...)), func(name string) bool {
+	names = slices.DeleteFunc(outline.SortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), append(changed, read...)), func(name string) bool {
 		return !mayAskFor(name) || db.analyzer.OfModule(name)
 	})
 	list := strings.Join(names, " ")
-	s.backend.plans.triggers.asking = names
+	s.backend.triggers.asking = names
 	if w.doubts.unnamed == anySettings && !w.opaque && !slices.ContainsFunc(s.unknown, isAskedList) {
 		w.doubts.newList = askedSince + list
 		s.unknown = append(s.unknown, w.doubts.newList)
@@ -244,7 +246,7 @@ func (s *Session) gotUnnamed(role exchange.Role, list []byte) {
 			k.unsettled = c.Name
 		}
 	}
-	t := &b.plans.triggers
+	t := &b.triggers
 	earlier := t.asked
 	if role == exchange.Epilogue && k.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
@@ -253,7 +255,7 @@ func (s *Session) gotUnnamed(role exchange.Role, list []byte) {
 		shown := parseShown(entry)
 		name := shown.name
 		if _, asked := slices.BinarySearch(earlier, name); shown.value == "" && earlier != nil && !asked {
-			b.define(name) // a scrub has emptied what earlier code made
+			b.reuse.Define(name) // a scrub has emptied what earlier code made
 		}
 		switch listed[name] = true; {
 		case d.Has(session.Assigned, name):
@@ -262,11 +264,11 @@ func (s *Session) gotUnnamed(role exchange.Role, list []byte) {
 			continue
 		case role != exchange.Epilogue:
 			k.altered, k.unsettled = append(k.altered, name), name
-			b.define(name)
+			b.reuse.Define(name)
 		default:
 			d.Add(session.Assigned, name)
 			d.Numerals(name).Derived = true
-			b.define(name)
+			b.reuse.Define(name)
 		}
 		if role == exchange.Epilogue {
 			// The marker gives some a local value, after which the server lists them again.
@@ -331,9 +333,9 @@ func (s *Session) wasGiven(shown shownSetting) bool {
 	case name == "role":
 		return value == "none"
 	case isConfigured:
-		return isCustom(name) && shown.hash == strconv.FormatInt(configured, 10)
+		return outline.IsCustom(name) && shown.hash == strconv.FormatInt(configured, 10)
 	}
-	return value == "" && b.knows(name)
+	return value == "" && b.reuse.Knows(name)
 }
 
 func fromHex(text string) string {

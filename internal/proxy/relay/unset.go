@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"maps"
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -17,43 +17,11 @@ import (
 // keeps the names that it has made, as session.Blank, and a statement that reads one
 // which it has not made runs only on a backend that has never had it.
 
-// maxDefined is how many names a backend may come to know before it is replaced.
-const maxDefined = 16 << 10
-
-// anyName stands for the settings that a statement has made under names that it computed.
-const anyName = "any.*"
-
-func isCustom(name string) bool {
-	return strings.Contains(name, ".") && !strings.HasPrefix(name, session.ReservedPrefix)
-}
-
-// define notes a setting that the backend is about to be sent.
-func (b *Backend) define(name string) {
-	if b.defined[name] || !isCustom(name) {
-		return
-	}
-	if b.defined == nil {
-		b.defined = map[string]bool{}
-	}
-	b.defined[name] = true
-	b.tainted = b.tainted || len(b.defined) > maxDefined
-}
-
-// noteAbsent takes the backend's word that it does not know a setting.
-func (b *Backend) noteAbsent(name string) {
-	if delete(b.defined, name); b.defined[anyName] {
-		if b.absent == nil {
-			b.absent = map[string]bool{}
-		}
-		b.absent[name] = true
-	}
-}
-
 // noteMade follows a statement that has run, or has failed and may have got far enough.
 func (s *Session) noteMade(e *expect, st *effects.Statement) {
 	w := s.w
 	made := func(name string) {
-		if s.backend.define(name); isCustom(name) && !s.settings.Has(name) {
+		if s.backend.reuse.Define(name); outline.IsCustom(name) && !s.settings.Has(name) {
 			w.delta.Make(name)
 		}
 	}
@@ -86,7 +54,7 @@ func (s *Session) appendUnsure(names []string) []string {
 		listed[name] = true
 	}
 	add := func(name string) {
-		if isCustom(name) && !s.settings.Has(name) && !listed[name] {
+		if outline.IsCustom(name) && !s.settings.Has(name) && !listed[name] {
 			names, listed[name] = append(names, name), true
 		}
 	}
@@ -102,7 +70,7 @@ func (s *Session) appendUnsure(names []string) []string {
 // keepName has the session keep a name that it has made and has no value for. A
 // session that keeps its backend for good leaves that to the backend.
 func (s *Session) keepName(name string) {
-	if isCustom(name) && !s.settings.Has(name) && s.pin != session.Unnamed {
+	if outline.IsCustom(name) && !s.settings.Has(name) && s.pin != session.Unnamed {
 		s.settings.Set(name, session.Blank)
 		s.eager = eagerSettings{}
 	}
@@ -111,7 +79,7 @@ func (s *Session) keepName(name string) {
 // resetTo gives the session other settings, and leaves it the custom names of those that it had.
 func (s *Session) resetTo(settings session.Settings) {
 	for name := range s.settings.All() {
-		if isCustom(name) && !settings.Has(name) && s.pin != session.Unnamed { // see keepName; a LOAD may have reserved it since
+		if outline.IsCustom(name) && !settings.Has(name) && s.pin != session.Unnamed { // see keepName; a LOAD may have reserved it since
 			settings.Set(name, session.Blank)
 		}
 	}
@@ -128,7 +96,7 @@ func (s *Session) lacks(name string) bool {
 // reads reports whether a statement may read a setting so that it can tell NULL from empty.
 func (s *Session) reads(st *effects.Statement, name string, bind []byte) bool {
 	return slices.ContainsFunc(st.Gets, func(get effects.Setting) bool {
-		get.Name, _ = s.settingName(get, bind)
+		get.Name, _ = s.outline().SettingName(get, bind)
 		return !get.Lenient && get.Covers(name)
 	})
 }
@@ -145,15 +113,15 @@ func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []strin
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
 			add := func(name string) {
-				if b.knows(name) && s.lacks(name) && !setsSurely(stmts[:i], name) && (!hides || !get.Hideable || !s.mayHide(name)) {
+				if b.reuse.Knows(name) && s.lacks(name) && !setsSurely(stmts[:i], name) && (!hides || !get.Hideable || !s.mayHide(name)) {
 					names = append(names, name)
 				}
 			}
-			switch name, known := s.settingName(get, bind); {
+			switch name, known := s.outline().SettingName(get, bind); {
 			case !known, get.Lenient, stmts[i].Kind == effects.Prepare:
 			case get.Computed:
-				for name := range b.defined {
-					if get.Covers(name) || name == anyName {
+				for name := range b.reuse.Defined() {
+					if get.Covers(name) || name == reuse.AnyName {
 						add(name)
 					}
 				}
@@ -170,12 +138,12 @@ func (s *Session) misread(stmts []effects.Statement, bind []byte) (names []strin
 func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []string) {
 	w := s.w
 	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return !setsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
+		return !outline.SetsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&markable != 0
 	})
 	pins := effects.AnyOf(stmts, effects.Acquires)
 	endsAtOnce := !w.HasBlock() && !pins && (w.read || w.lone || w.Script.Active() && len(w.Script.Query().Statements) == 1)
-	if pins && !w.started && !s.pinsRoutinely(stmts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
-		return s.lacking(slices.Collect(maps.Keys(s.backend.defined))) // it will keep the backend, and may read anything
+	if pins && !w.started && !s.needing().PinsRoutinely(stmts) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Opaque != 0 || s.setsBlindly(&st, bind) }) {
+		return s.lacking(slices.Collect(s.backend.reuse.Defined())) // it will keep the backend, and may read anything
 	}
 	if w.foreseen || onlySets || endsAtOnce || !w.Script.Active() && len(bind) == 0 {
 		return nil
@@ -185,16 +153,10 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	return names
 }
 
-// setsAsTold reports whether a statement gives settings the values that it names, and so has the same reply if it runs again.
-func setsAsTold(st *effects.Statement) bool {
-	return len(st.Sets) > 0 && !st.RunsCode && !st.ReadsRows && st.Flags&effects.TransactionTime == 0 &&
-		!slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.MayBeNull })
-}
-
 // lacking returns those of the names that the backend may know, and the session has never made.
 func (s *Session) lacking(names []string) (lacked []string) {
 	for _, name := range names {
-		if s.backend.knows(name) && s.lacks(name) {
+		if s.backend.reuse.Knows(name) && s.lacks(name) {
 			lacked = append(lacked, name)
 		}
 	}
@@ -209,7 +171,7 @@ func (s *Session) setsBlindly(st *effects.Statement, bind []byte) bool {
 		return false
 	}
 	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
-		_, known := s.settingName(set, bind)
+		_, known := s.outline().SettingName(set, bind)
 		return !known
 	})
 }
@@ -220,7 +182,7 @@ func (s *Session) backendKnowsBest() bool { return s.pin == session.Unnamed || s
 // noteReads comes ahead of the checks of statements.
 func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
 	s.noteUnsetReads(stmts, bind)
-	s.noteLateModules(stmts, bind)
+	s.backend.reuse.NoteLateModules(s.needing(), stmts, bind)
 }
 
 // checkNames says whether statements would find the custom settings of the session's backend as on one of its own.
@@ -231,11 +193,11 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 	if len(unknown) > 0 && (!s.movable() || w.hadError || slices.ContainsFunc(unknown, s.settings.Has) || slices.ContainsFunc(unknown, s.computedEarlier)) {
 		return refuseWith(s.refusalOfUnknown(unknown))
 	}
-	if len(s.backend.defined) == 0 || s.backendKnowsBest() {
+	if !s.backend.reuse.DefinesAny() || s.backendKnowsBest() {
 		return step{}
 	}
 	// A backend that was chosen for lacking a name can have had it only from this attempt.
-	sought := func(name string) bool { return w.started && !w.needs.spare && slices.Contains(w.needs.unset, name) }
+	sought := func(name string) bool { return w.started && !w.needs.Spare && slices.Contains(w.needs.Unset, name) }
 	names := append(slices.DeleteFunc(s.misread(stmts, bind), sought), unknown...)
 	switch movable := s.movable(); {
 	case !movable && len(names) > 0:
@@ -246,7 +208,7 @@ func (s *Session) checkNames(stmts []effects.Statement, bind []byte) step {
 		names = append(names, slices.DeleteFunc(s.mayMisread(stmts, bind), sought)...)
 	}
 	if spare := s.precautions(stmts, bind); len(names)+len(spare) > 0 {
-		return restartWith(needs{unset: append(names, spare...), spare: len(names) == 0})
+		return restartWith(reuse.Needs{Unset: append(names, spare...), Spare: len(names) == 0})
 	}
 	return step{}
 }
@@ -261,7 +223,7 @@ func (s *Session) movable() bool {
 func (s *Session) noteUnsetReads(stmts []effects.Statement, bind []byte) {
 	for i := range stmts {
 		for _, get := range stmts[i].Gets {
-			if name, _ := s.settingName(get, bind); !get.Lenient && !get.Computed && !get.Hideable && s.mayBeFirst(name) {
+			if name, _ := s.outline().SettingName(get, bind); !get.Lenient && !get.Computed && !get.Hideable && s.mayBeFirst(name) {
 				s.r.noteReadUnset(name)
 			}
 		}
@@ -288,8 +250,4 @@ func (s *Session) refusalOfMisread(names []string) *wire.Error {
 	}
 	return failure.Explained(failure.Because(replay.BackendUnfit, failure.New(code, `the setting "%s" cannot be shown as unset`, names[0])),
 		"Another session has made it on the server connection to which this one is tied.", hint)
-}
-
-func (b *Backend) knows(name string) bool {
-	return b.defined[name] || startsAny(name, b.starts) && isCustom(name) && !b.absent[name]
 }

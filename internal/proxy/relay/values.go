@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -96,7 +97,7 @@ func boundText(st *session.Statement) []byte {
 
 // noteBound is notePiece for a Bind.
 func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
-	if len(stmts) == 1 && tenure.HeedsTime(&stmts[0]) && s.w.tenure.Bound(&stmts[0], parameters(bind), s.unseen(&stmts[0])) {
+	if len(stmts) == 1 && tenure.HeedsTime(&stmts[0]) && s.w.tenure.Bound(&stmts[0], exchange.Parameters(bind), s.unseen(&stmts[0])) {
 		s.restOn(effects.OnChance, nil)
 	}
 	if len(stmts) != 1 || !s.notesValues(stmts) {
@@ -155,7 +156,7 @@ func (s *Session) knownPath() string {
 	w, path := s.w, s.class.db.orDefaultPath(s.searchPath())
 	_, hasRole := s.class.loginValue("role")
 	switch {
-	case w.delta.Touches(isPath) || s.mayHaveOwnObjects():
+	case w.delta.Touches(outline.IsPath) || s.mayHaveOwnObjects():
 		return ""
 	case hasRole, slices.ContainsFunc(identity[:], s.settings.Has), w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }):
 		return path

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -27,10 +28,10 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 			st, values = &session.Statement{Text: s.w.Script.Text(), Types: []byte{0, 0}}, make([]byte, 6)
 		}
 		// The standby will have only the session's settings.
-		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.analyzer.Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(affectsParsing) {
+		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.analyzer.Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(outline.AffectsParsing) {
 			return nil
 		}
-		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(affectsParsing), identity[:], c.db.analyzer.Version())
+		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), identity[:], c.db.analyzer.Version())
 	})
 }
 
@@ -50,7 +51,7 @@ func (r *Relay) warmSuccessor() {
 	var neediest *Backend
 	for _, pb := range r.sched.Spares() {
 		b := backendOf(pb)
-		if db := b.class.db; b.private || r.holding(db) || b.changesSeen() < db.changes || len(db.coming.Names)+len(db.changing.Names) > 0 {
+		if db := b.class.db; b.reuse.Private() || r.holding(db) || b.changesSeen() < db.changes || len(db.coming.Names)+len(db.changing.Names) > 0 {
 			continue
 		}
 		if p := b.nextSample(); p != nil && (neediest == nil || p.UsedMoreThan(neediest.nextSample())) {

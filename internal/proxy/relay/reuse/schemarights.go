@@ -1,4 +1,4 @@
-package relay
+package reuse
 
 import (
 	"encoding/binary"
@@ -9,7 +9,6 @@ import (
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
-	"holdfast/internal/shared/wire"
 )
 
 // PL/pgSQL checks USAGE on the schema of a variable's type only at a backend's first call, and DISCARD PLANS does not undo that.
@@ -23,7 +22,7 @@ var (
 
 // schemaUse is a backend's part in that.
 type schemaUse struct {
-	by map[uint32]choice // who may have passed the check of each schema
+	by map[uint32]Choice // who may have passed the check of each schema
 
 	asked  []uint64 // the hashes of the TypeRights of the statements that are about to be sent
 	closed []uint32 // the answers
@@ -37,35 +36,37 @@ type schemaRights struct {
 
 type schemaRight struct{ role, needs uint64 }
 
-func setsRole(st effects.Statement) bool {
+// SetsRole reports whether a statement may change who the session is.
+func SetsRole(st effects.Statement) bool {
 	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return session.Identity(set.Name) || set.Param != 0 })
 }
 
-// checkSchemaRights follows the checkout, which gives the backend the session's role.
-func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
+// CheckSchemaRights follows the checkout, which gives the backend the session's role.
+// It may return lists of rights, for each of which RightsQuestion must be sent. stacked says that other requests share the backend.
+func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind []byte, stacked bool) (_ Verdict, lists [][]byte) {
 	const most = 4096
 	var declaring []*effects.Statement
 	for i := range stmts {
-		if st := &stmts[i]; st.TypeRights != nil && !s.w.skips(st) && !effects.IsBare(st) && (bind == nil || len(bind) > 0) {
+		if st := &stmts[i]; st.TypeRights != nil && !r.Source.Skips(st) && !effects.IsBare(st) && (bind == nil || len(bind) > 0) {
 			declaring = append(declaring, st)
 		}
 	}
-	if s.w.Status() == wire.Failed {
-		s.backend.plans.schemas.asked = nil // the question may have been skipped
+	if r.Failed {
+		b.plans.schemas.asked = nil // the question may have been skipped
 	}
 	if declaring == nil {
-		return step{}
+		return Verdict{}, nil
 	}
-	use, rights, who := &s.backend.plans.schemas, &s.class.rights, s.backend.plans.present(s, ofRole)
-	if slices.ContainsFunc(stmts, setsRole) {
-		who = unknownChoice
+	use, rights, who := &b.plans.schemas, &r.Class.rights, b.plans.present(r, ofRole)
+	if slices.ContainsFunc(stmts, SetsRole) {
+		who = UnknownChoice
 	}
-	if now := s.class.db.analyzer.Version(); rights.asOf != now || rights.granted == nil {
+	if now := r.Analyzer.Version(); rights.asOf != now || rights.granted == nil {
 		*rights = schemaRights{now, map[schemaRight]bool{}}
 	}
 	passedByAnother := func(schema uint32) bool {
 		by := use.by[schema]
-		return !by.isFreeFor(s)
+		return !by.IsFreeFor(r.User)
 	}
 	var doubted []*effects.TypeRights
 	for _, st := range declaring {
@@ -76,55 +77,49 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 			doubted = append(doubted, st.TypeRights)
 		case slices.ContainsFunc(use.closed, passedByAnother):
 			use.asked = nil
-			return s.needsFreshBackend(errCompiledForAnother)
-		case who != unknownChoice && use.closed == nil:
+			return r.NeedsFreshBackend(errCompiledForAnother), nil
+		case who != UnknownChoice && use.closed == nil:
 			bounded.Put(rights.granted, most, right, true)
 		}
 	}
-	if doubted != nil && (s.w.seat != alone || s.w.joined > 0) {
-		return step{kind: restartUnstacked}
+	if doubted != nil && stacked {
+		return Verdict{Do: RunAlone}, nil
 	}
 	if use.asked == nil {
 		use.closed = nil
 	}
 	if doubted != nil {
-		question := sqlClosedSchemas
-		if !s.class.db.analyzer.TellsChanges() {
-			question = sqlClosedSchemasByLists
-		}
-		s.runAheadOf(stmts, func(role exchange.Role) {
-			for _, needs := range doubted {
-				if !slices.Contains(use.asked, needs.Hash) {
-					use.asked = append(use.asked, needs.Hash)
-					s.run(question, role, needs.Lists).reads = exchange.SchemaClosed
-				}
+		for _, needs := range doubted {
+			if !slices.Contains(use.asked, needs.Hash) {
+				use.asked, lists = append(use.asked, needs.Hash), append(lists, needs.Lists)
 			}
-		})
-		return waitUntil(forReplies)
+		}
+		return Verdict{Do: AwaitReplies}, lists
 	}
 	if use.asked = nil; use.by == nil {
-		use.by = map[uint32]choice{}
+		use.by = map[uint32]Choice{}
 	}
 	for _, st := range declaring {
 		for _, schema := range st.TypeSchemas {
 			by := use.by[schema]
-			by.note(s, unknownChoice)
+			by.Note(r.User, UnknownChoice)
 			use.by[schema] = by
 		}
 	}
-	return step{}
+	return Verdict{}, nil
 }
 
-func (u *schemaUse) gotClosed(oid []byte) {
-	if len(oid) == 4 {
+// RightsQuestion returns the statement that finds the schemas which are closed to the session.
+func RightsQuestion(a *effects.Analyzer) *session.Statement {
+	if a.TellsChanges() {
+		return sqlClosedSchemas
+	}
+	return sqlClosedSchemasByLists
+}
+
+// GotClosedSchema takes a row of its answer.
+func (b *Backend) GotClosedSchema(oid []byte) {
+	if u := &b.plans.schemas; len(oid) == 4 {
 		u.closed = append(u.closed, binary.BigEndian.Uint32(oid))
 	}
-}
-
-// needsFreshBackend moves the transaction to a backend that has run no other session's code, or else the session's next.
-func (s *Session) needsFreshBackend(refusal *wire.Error) step {
-	if s.compilesAnew = true; s.movable() {
-		return restartWith(needs{})
-	}
-	return refuseWith(refusal)
 }

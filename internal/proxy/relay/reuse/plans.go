@@ -1,27 +1,26 @@
-package relay
+package reuse
 
 import (
 	"slices"
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 // A backend keeps the plans of the functions that it has run, and of statements in which it has folded one.
 // Those can hold the settings, the rights or the time of whoever had them made. So they are
 // discarded just before code runs, if they were made for another session that differed in a way which that code can show.
 
-var sqlDiscardPlans = session.Own("DISCARD PLANS")
-
-// An aspect is one thing that such a plan can hold.
-type aspect int
+// An Aspect is one thing that such a plan can hold.
+type Aspect int
 
 const (
-	ofSettings aspect = iota // all but those below
+	ofSettings Aspect = iota // all but those below
 	ofZone
 	ofRole
 	ofMoment
@@ -33,11 +32,10 @@ var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone, ofRole: effec
 
 // codePlans is what a backend's were made under.
 type codePlans struct {
-	under  [aspects]choice
-	period *configPeriod
+	under  [aspects]Choice
+	period *reloads.Period
 
-	schemas  schemaUse
-	triggers unnamedTriggers
+	schemas schemaUse
 
 	// A session has left before it was known what it had run. This is the first check since, and the catalog of that time.
 	unjudged   schemawatch.Check
@@ -52,17 +50,17 @@ type codePlans struct {
 // settingChange identifies the value that a transaction has given a setting. Zero is one that is not known.
 type settingChange struct {
 	name  string
-	of    aspect
+	of    Aspect
 	value uint64
 }
 
 // doubt has the next session that runs code discard them.
-func (p *codePlans) doubt() { p.under[ofSettings] = choice{hash: unknownChoice} }
+func (p *codePlans) doubt() { p.under[ofSettings] = Choice{hash: UnknownChoice} }
 
 // judge doubts them after such a session, unless the catalog has turned out to be as it was. That is so after ANALYZE or a temporary object.
-func (p *codePlans) judge(checks *schemawatch.Checks, db *database) {
+func (p *codePlans) judge(checks *schemawatch.Checks, refreshes *schemawatch.Refreshes, now effects.Version) {
 	needed, known := checks.Needed()
-	if p.unjudged != 0 && (!checks.Answered(p.unjudged) || !known || !db.refreshes.CoverAll(needed) || db.analyzer.Version() != p.unjudgedAt) {
+	if p.unjudged != 0 && (!checks.Answered(p.unjudged) || !known || !refreshes.CoverAll(needed) || now != p.unjudgedAt) {
 		p.doubt()
 	}
 	p.unjudged = 0
@@ -73,7 +71,7 @@ func (p *codePlans) begin() {
 }
 
 // aspectOf says how a plan can hold a setting. The server itself plans again for another search path.
-func aspectOf(name string, a *effects.Analyzer) (_ aspect, held bool) {
+func aspectOf(name string, a *effects.Analyzer) (_ Aspect, held bool) {
 	switch name {
 	case "timezone", "timezone_abbreviations", "datestyle", "intervalstyle":
 		return ofZone, true
@@ -82,11 +80,14 @@ func aspectOf(name string, a *effects.Analyzer) (_ aspect, held bool) {
 	case "search_path", "client_encoding", "synchronous_commit":
 		return 0, false
 	}
-	return ofSettings, affectsParsing(name) || planMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
+	return ofSettings, outline.AffectsParsing(name) || outline.PlanMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
 }
 
-// hashAspects identifies a session's values of those.
-func hashAspects(settings *session.Settings, a *effects.Analyzer) (hashes [aspects]uint64) {
+// Aspects identifies the values of settings by each Aspect.
+type Aspects [aspects]uint64
+
+// HashAspects identifies a session's values of those.
+func HashAspects(settings *session.Settings, a *effects.Analyzer) (hashes Aspects) {
 	for name, value := range settings.All() {
 		if of, held := aspectOf(name, a); held {
 			hashes[of] += session.HashPair(name, value)
@@ -96,19 +97,19 @@ func hashAspects(settings *session.Settings, a *effects.Analyzer) (hashes [aspec
 }
 
 // standingAspect identifies one of the session's, as a transaction finds it.
-func (s *Session) standingAspect(of aspect) uint64 {
+func (r *Request) standingAspect(of Aspect) uint64 {
 	if of == ofMoment {
-		return unknownChoice
+		return UnknownChoice
 	}
-	return s.eagerSettings().aspects[of] + s.class.db.config.Changes()<<2 | 2
+	return r.Server.Planning(of) | 2
 }
 
 // present is standingAspect after the transaction's changes.
-func (p *codePlans) present(s *Session, of aspect) uint64 {
-	hash := s.standingAspect(of)
+func (p *codePlans) present(r *Request, of Aspect) uint64 {
+	hash := r.standingAspect(of)
 	for _, c := range p.changes {
 		if c.of == of && c.value == 0 {
-			return unknownChoice
+			return UnknownChoice
 		} else if c.of == of {
 			hash = hash + 3*c.value | 2 // or the session's value and the transaction's could change places
 		}
@@ -117,7 +118,7 @@ func (p *codePlans) present(s *Session, of aspect) uint64 {
 }
 
 // noteChanges follows a statement, and reports whether it changes a setting that a plan can hold. A second change of one is not followed.
-func (p *codePlans) noteChanges(s *Session, st *effects.Statement, bind []byte) (changes bool) {
+func (p *codePlans) noteChanges(r *Request, st *effects.Statement, bind []byte) (changes bool) {
 	add := func(c settingChange) {
 		if i := slices.IndexFunc(p.changes, func(old settingChange) bool { return old.name == c.name && old.of == c.of }); i >= 0 {
 			p.changes[i].value = 0
@@ -129,11 +130,11 @@ func (p *codePlans) noteChanges(s *Session, st *effects.Statement, bind []byte) 
 	anything := st.Flags&effects.ResetsAll != 0 || st.Kind == effects.RollbackTo && len(p.changes) > 0 ||
 		slices.ContainsFunc(st.Makes, func(start string) bool { return !strings.Contains(start, ".") })
 	for _, set := range st.Sets {
-		name, known := s.settingName(set, bind)
-		if of, held := aspectOf(name, s.class.db.analyzer); !known {
+		name, known := r.SettingName(set, bind)
+		if of, held := aspectOf(name, r.Analyzer); !known {
 			anything = true
 		} else if held {
-			add(settingChange{name, of, s.valueGiven(st, set, name, bind)})
+			add(settingChange{name, of, r.valueGiven(st, set, name, bind)})
 		}
 	}
 	for of := ofSettings; anything && of < ofMoment; of++ {
@@ -143,35 +144,33 @@ func (p *codePlans) noteChanges(s *Session, st *effects.Statement, bind []byte) 
 }
 
 // valueGiven identifies the value of a statement's change by what is bound to it, or else by its text.
-func (s *Session) valueGiven(st *effects.Statement, set effects.Setting, name string, bind []byte) uint64 {
-	c := &s.w.Script
-	asWritten := c.Active() && c.Query().Statements[c.Next()].Kind == effects.Plain || bind != nil && s.runsToItsEnd(bind)
+func (r *Request) valueGiven(st *effects.Statement, set effects.Setting, name string, bind []byte) uint64 {
 	switch {
-	case !asWritten || !setsAsTold(st) || !st.SetsSure || set.Reset || set.Resets:
+	case !r.Server.RunsAsWritten(bind) || !outline.SetsAsTold(st) || !st.SetsSure || set.Reset || set.Resets:
 	case set.ValueParam == 0:
-		return session.HashPair(name, string(s.w.running())) | 2
+		return session.HashPair(name, string(r.Source.Running())) | 2
 	case bind != nil:
-		if value, _ := boundValue(bind, set.ValueParam); value != nil {
+		if value, _ := exchange.BoundValue(bind, set.ValueParam); value != nil {
 			return session.HashPair(name, string(value)) | 2
 		}
 	}
 	return 0
 }
 
-// admit notes statements that are about to be sent, and reports whether the plans must be discarded first.
-func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (discards bool) {
-	w, db := s.w, s.class.db
-	var own [aspects]choice
-	discards = s.backend.temp.outdatesPlans(s, stmts)
+// Admit notes statements that are about to be sent, and reports whether the plans must be discarded first.
+func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.Statement, bind []byte) (discards bool) {
+	p := &b.plans
+	var own [aspects]Choice
+	discards = b.temp.outdatesPlans(r, stmts)
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Kind == effects.Prepare {
 			continue
 		}
-		unseen := s.unseen(st) && s.unbounded(st) || w.stale && effects.TakesSnapshot(st)
+		unseen := r.Source.Unseen(st) && r.Unbounded(st) || r.Stale && effects.TakesSnapshot(st)
 		traits := st.Traits
 		// A deferred trigger, a cursor or a portal may have its code planned after a later change.
-		if (bind == nil || len(bind) > 0) && p.noteChanges(s, st, bind) && p.ran {
+		if (bind == nil || len(bind) > 0) && p.noteChanges(r, st, bind) && p.ran {
 			traits |= p.traits
 		} else if !st.RunsCode && (!unseen || effects.IsBare(st)) {
 			continue
@@ -179,56 +178,72 @@ func (p *codePlans) admit(s *Session, stmts []effects.Statement, bind []byte) (d
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
 			traits = ^effects.Traits(0)
 		}
-		p.judge(&s.backend.checks.Checks, db)
+		p.judge(checks, r.Refreshes, r.Analyzer.Version())
 		p.ran, p.traits = true, p.traits|traits
 		for of := range aspects {
 			if of != ofSettings && traits&shownBy[of] == 0 {
 				continue
 			}
-			hash, under := p.present(s, of), &p.under[of]
+			hash, under := p.present(r, of), &p.under[of]
 			if of == ofSettings && traits&effects.PlansSwitched != 0 {
-				hash = unknownChoice
+				hash = UnknownChoice
 			}
-			discards = discards || !under.isFreeFor(s) && (!under.is(hash) || p.period != db.reloads.period())
-			own[of].note(s, hash)
+			discards = discards || !under.IsFreeFor(r.User) && (!under.is(hash) || p.period != r.Reloads.Period())
+			own[of].Note(r.User, hash)
 		}
 	}
 	if own[ofSettings].hash == 0 && !discards {
 		return false
 	}
-	if discards = discards && w.Status() != wire.Failed && !db.analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
-		p.under, p.period = [aspects]choice{}, db.reloads.period()
+	if discards = discards && !r.Failed && !r.Analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
+		p.under, p.period = [aspects]Choice{}, r.Reloads.Period()
 	}
 	for of, c := range own {
 		if c.hash != 0 {
-			p.under[of].note(s, c.hash)
+			p.under[of].Note(r.User, c.hash)
 		}
 	}
 	return discards
 }
 
-func (s *Session) discardPlans(role exchange.Role) {
-	s.run(sqlDiscardPlans, role).reads = exchange.PlansDiscarded
-}
-
-// runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
-func (s *Session) runAheadOf(stmts []effects.Statement, send func(exchange.Role)) {
-	if w := s.w; w.executed || !w.comesFirstInTransaction(stmts) && (w.inBlock() || !effects.AnyOf(stmts, effects.NeedsBlock)) {
-		send(exchange.Support)
-		return
-	}
-	s.run(sqlBegin, exchange.Prelude) // with no level, since a Parse may have taken the snapshot
-	send(exchange.Prelude)
-	s.run(sqlCommit, exchange.Prelude)
-	s.w.flight.Committed()
-}
-
 // suit reports whether the session's request is likely to keep them.
-func (p *codePlans) suit(s *Session) bool {
+func (p *codePlans) suit(r *Request) bool {
 	for of := ofSettings; of < ofMoment && len(p.changes) == 0; of++ {
-		if under := &p.under[of]; under.hash != unknownChoice && !under.isFreeFor(s) && !under.is(s.standingAspect(of)) {
+		if under := &p.under[of]; under.hash != UnknownChoice && !under.IsFreeFor(r.User) && !under.is(r.standingAspect(of)) {
 			return false
 		}
 	}
 	return true
+}
+
+// BeginTransaction comes ahead of a transaction's prelude.
+func (b *Backend) BeginTransaction() { b.plans.begin() }
+
+// DoubtPlans follows a DISCARD PLANS that has not run.
+func (b *Backend) DoubtPlans() { b.plans.doubt() }
+
+// ReviewPlans comes ahead of a scrub, under that catalog.
+func (b *Backend) ReviewPlans(now effects.Version, checks *schemawatch.Checks) {
+	if p := &b.plans; b.use.since != now || p.unjudged != 0 && p.unjudgedAt != now {
+		p.doubt() // they may be of code that was never seen, or have names that now mean something else
+	} else if b.soiledBy == somebody {
+		p.unjudged, p.unjudgedAt = checks.Next(), now
+	}
+}
+
+// PlanFor follows a discard after which the session may plan anything, unfollowed.
+func (b *Backend) PlanFor(u *User) {
+	for of := range b.plans.under {
+		b.plans.under[of] = Choice{UnknownChoice, u}
+	}
+}
+
+// RunsOthersPlans reports whether the present transaction runs code, of which other sessions may have made the plans.
+func (b *Backend) RunsOthersPlans(u *User) bool {
+	return b.plans.ran && !b.plans.under[ofSettings].IsFreeFor(u)
+}
+
+// MayHaveAnySetting reports whether code may have changed settings that no analysis has shown.
+func (b *Backend) MayHaveAnySetting() bool {
+	return b.plans.traits&effects.Unread != 0 || b.soiledBy != nil
 }

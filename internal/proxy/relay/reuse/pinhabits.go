@@ -1,9 +1,10 @@
-package relay
+package reuse
 
 import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/shared/effects"
 )
 
@@ -29,24 +30,24 @@ func pinsForAnything(stmts []effects.Statement) bool {
 	return effects.AnyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) })
 }
 
-// pinsRoutinely reports whether the statements, which pin the session, may do so on any backend that would do for a block.
-func (s *Session) pinsRoutinely(stmts []effects.Statement) bool {
-	db := s.class.db
-	_, computed := db.analyzer.StoredReads()
-	return !db.pins.unforeseeable && !computed && !pinsForAnything(stmts) && !db.pins.lessonDue(s.r.now)
+// PinsRoutinely reports whether the statements, which pin the session, may do so on any backend that would do for a block.
+func (r *Request) PinsRoutinely(stmts []effects.Statement) bool {
+	db := r.DB
+	_, computed := r.Analyzer.StoredReads()
+	return !db.pins.unforeseeable && !computed && !pinsForAnything(stmts) && !db.pins.lessonDue(r.Now)
 }
 
-// notePinHabits follows statements that are being sent.
-func (s *Session) notePinHabits(stmts []effects.Statement, bind []byte) {
-	h, pins := &s.class.db.pins, effects.AnyOf(stmts, effects.Acquires)
-	if s.pin == 0 && !pins && s.w.flags&effects.Acquires == 0 || bind != nil && len(bind) == 0 {
+// NotePinHabits follows statements that are being sent.
+func (b *Backend) NotePinHabits(r *Request, stmts []effects.Statement, bind []byte) {
+	h, pins := &r.DB.pins, effects.AnyOf(stmts, effects.Acquires)
+	if r.Pin == 0 && !pins && r.Flags&effects.Acquires == 0 || bind != nil && len(bind) == 0 {
 		return
 	}
-	readsAny := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return readsComputed(&st, []string{""}) })
-	if readsAny && !s.hides(stmts, bind) || s.backend.compiled.dialect.hash == unknownChoice {
+	readsAny := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return outline.ReadsComputed(&st, []string{""}) })
+	if readsAny && !r.Server.Hides(stmts, bind) || b.compiled.dialect.hash == UnknownChoice {
 		h.unforeseeable = true
 	}
-	if pins && s.pin == 0 && !pinsForAnything(stmts) && h.lessonDue(s.r.now) {
-		h.paidTo = max(h.paidTo, s.r.now) + pinLessonEvery
+	if pins && r.Pin == 0 && !pinsForAnything(stmts) && h.lessonDue(r.Now) {
+		h.paidTo = max(h.paidTo, r.Now) + pinLessonEvery
 	}
 }
