@@ -177,7 +177,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.cursors.now = s.cursors.told
 	}
 	s.endJournal()
-	s.settleListening()
+	s.listening.Settle()
 	if !w.HasBlock() {
 		s.leaveBlock(false)
 	}

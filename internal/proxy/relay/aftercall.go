@@ -26,7 +26,7 @@ func (s *Session) resetsInPlaceOf(e *wire.Error) bool {
 		return false
 	}
 	s.dropCursors()
-	s.stopListening()
+	s.listening.Stop()
 	s.resetSettings()
 	w.out.Add(unlockedNothing)
 	for _, tag := range [...]string{"SELECT 1", "CLOSE CURSOR ALL", "UNLISTEN", "RESET"} {

@@ -102,7 +102,8 @@ func (s *Session) cancel() {
 	case w.wait == forPin:
 		s.wakeToRefuse(failure.Canceled)
 	case w.wait == forHub:
-		s.refuseSubscription(failure.Canceled)
+		s.listening.DropUnheard()
+		s.wakeToRefuse(failure.Canceled)
 	case w.wait != forInput:
 		w.cancelOwed = w.clock.Began() // see stoppedByCancel
 	}

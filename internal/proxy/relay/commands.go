@@ -359,10 +359,10 @@ func (s *Session) undoDiscard() {
 func (s *Session) discardAll() {
 	w, b := s.w, s.backend
 	if w.discarded == nil {
-		w.discarded = &discarded{s.settings, s.sequences, s.listening != nil}
+		w.discarded = &discarded{s.settings, s.sequences, s.listening.Any()}
 	}
 	s.statements.DropNamed()
-	if s.stopListening(); s.cursors != nil {
+	if s.listening.Stop(); s.cursors != nil {
 		s.cursors.now = nil
 	}
 	s.resetTo(s.startup.Clone())

@@ -159,7 +159,7 @@ func (s *Session) sendEpilogue() {
 		s.checkSchema(exchange.Optional) // a failed block could not run it
 	}
 	s.endNotificationsAfter()
-	w.holdings.text.mirror.sendAtEnd(s)
+	s.unmirrorChannels()
 	w.holdings.text.watch.sendAtEnd(s)
 	s.readSettings(exchange.Epilogue)
 	s.takeSequencesBack()
@@ -376,7 +376,7 @@ func (s *Session) acknowledge() {
 		w.Rechain(&w.delta, r.control)
 		s.leaveBlock(w.closedBy != nil && w.closedBy.Chain)
 	}
-	s.settleListening()
+	s.listening.Settle()
 	s.endJournal()
 	s.wake()
 }

@@ -86,7 +86,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			return
 		}
 		if refusal := q.CheckSubscription(elapsed); refusal != nil {
-			s.refuseSubscription(refusal)
+			s.listening.DropUnheard()
+			s.wakeToRefuse(refusal)
 		}
 	case forReplies, forRoom:
 		if w.commit.Ending() && w.flight.Asked() == 0 && !r.serving() {

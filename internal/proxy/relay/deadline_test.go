@@ -286,7 +286,7 @@ func TestAListenIsNotRefusedForTheWaitOfAnother(t *testing.T) {
 		first, second := w.newClient(), w.newClient()
 		first.knows("listen a", `LISTEN "a"`)
 		if first.s.Receive(simpleQuery("listen a")); hubIsGreeted {
-			for hub := first.s.listening.hub; hub.session.told == nil; {
+			for hub := first.s.r.hubFor(first.s); hub.session.told == nil; {
 				w.turn(1)
 			}
 		}

@@ -2,7 +2,7 @@ package relay
 
 var holdingsFates = []fated{
 	{byItsParts, "introspection: tallying; leftBehind: copies text", ""},
-	{summedUp, "mirror: channels read", "doom"},
+	{summedUp, "Mirror: channels read", "doom"},
 	{summedUp, "leftBehind: read found cursor", "doom doomIfCommitted made mayMake drawn"},
 	{safelyLost, "introspection: lastQuery; tallying: flushFrom flushed tallied tally untallied; lending: census targets hiding signed permitted alteredIn", "they steer a run that is over"},
 	{safelyLost, `introspection: exposed; leftBehind: statements asksMore redefines xactLocks unsure rewritten shown; copies: expected known unfinished within

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -17,7 +18,7 @@ import (
 
 // Free text in dynamic SQL can take a lock, make a temporary table, hold a cursor, listen or prepare, and no analysis shows it. So the epilogue
 // asks for all of those. Unless the text is in plain sight they are also asked for behind its statement, in case the backend is lost before then.
-// So are the session's statements. textwatch.go finds a seed and LOAD, and textchannels.go UNLISTEN.
+// So are the session's statements. textwatch.go finds a seed and LOAD, and package listen UNLISTEN.
 
 var (
 	sqlAllHoldings   = session.Own(probe.AllHoldings)
@@ -30,13 +31,15 @@ type freeText struct {
 	unasked bool
 	found   session.Holdings // by the latest answer, whatever took them
 	watch   textWatch
-	mirror  mirror
+	mirror  listen.Mirror
 }
 
 // sendAhead readies the backend to show what unseen code does there. lasting is as for textWatch.
 func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
-	if s.listening != nil {
-		s.runAheadOf(stmts, func(role exchange.Role) { t.mirror.sendAhead(s, role) })
+	if s.listening.Any() {
+		s.runAheadOf(stmts, func(role exchange.Role) {
+			s.listening.MirrorAhead(&t.mirror, &s.w.delta, func(command []byte) { s.run(s.r.control(command), role) })
+		})
 	}
 	t.watch.sendAhead(s, stmts, lasting)
 }
@@ -144,7 +147,7 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 	switch found := w.holdings.text.found; {
 	case found&outlastsRollback != 0, found != 0 && mayHaveCommitted:
 		return errHoldingLost(found)
-	case w.holdings.text.mirror.unread() && mayHaveCommitted:
+	case w.holdings.text.mirror.Unread() && mayHaveCommitted:
 		return errHoldingLost(session.Channels)
 	case w.doubts.unsettled != "" && mayHaveCommitted:
 		return failure.StateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)

@@ -38,8 +38,8 @@ func (s *Session) greet() {
 	s.completeDateStyle()
 	s.cleanApplicationName()
 	key := s.startup.Hash()
-	if s.hub != nil && s.hub.gap != nil && s.hub.gap.greeted != nil {
-		w.params = s.hub.gap.greeted // the fleet is waiting
+	if s.hub != nil && s.hub.Greeted() != nil {
+		w.params = s.hub.Greeted() // the fleet is waiting
 	} else if g := c.greetings[key]; w.params == nil && r.now < g.until && !s.needsRights() {
 		w.params = g.params
 	} else if w.params != nil {

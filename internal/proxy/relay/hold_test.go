@@ -166,8 +166,8 @@ func TestNotificationsWaitForTheQuorumInOrder(t *testing.T) {
 		c := w.newClient()
 		w.want(listen, c.query(listen), "")
 		listener := c.s
-		if listener.listening != nil {
-			listener = listener.listening.hub.session
+		if listener.listening.Any() {
+			listener = listener.r.hubFor(listener).session
 		}
 		w.quorumDelay = never
 		w.wait(20 * time.Millisecond)
@@ -193,7 +193,7 @@ func TestAListenerHasEarlierNotificationsBeforeItsReadyForQuery(t *testing.T) {
 	w := newSimulation(t, 1, 4)
 	c := w.newClient()
 	w.want("listen", c.query("listen a"), "")
-	hub := c.s.listening.hub.session.backend
+	hub := c.s.r.hubFor(c.s).session.backend
 	hub.pause() // what its server says is late
 	for _, s := range w.servers {
 		if s.backend == hub {

@@ -236,9 +236,7 @@ func (r *Relay) DescribeClients() []ClientInfo {
 		if s.backend != nil {
 			info.Node, info.BackendPID = s.backend.id.Node, s.backend.id.PID
 		}
-		if s.listening != nil {
-			info.Channels = len(s.listening.channels)
-		}
+		info.Channels, _ = s.listening.Size()
 		list = append(list, info)
 	}
 	return list

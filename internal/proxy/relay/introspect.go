@@ -2,8 +2,6 @@ package relay
 
 import (
 	"encoding/hex"
-	"maps"
-	"slices"
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
@@ -49,7 +47,7 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	switch {
 	case needs|hidden == 0 || s.w.Status() == wire.Failed || s.class.db.analyzer.Builtin():
 		return true
-	case hidden&effects.Channels != 0 && s.listening != nil:
+	case hidden&effects.Channels != 0 && s.listening.Any():
 		s.refuse(errHiddenChannels)
 		return false
 	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.ownsLogin() && !s.wantsPrimaryStatistics():
@@ -81,7 +79,7 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 		lend(probe.StatementsSetting, s.describeStatements())
 	}
 	if needs&effects.Channels != 0 {
-		lend(probe.ChannelsSetting, s.describeChannels())
+		lend(probe.ChannelsSetting, s.listening.Describe())
 	}
 	if needs&effects.Sources != 0 {
 		lend(probe.StartupSetting, s.describeStartup())
@@ -108,18 +106,6 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 
 // inHex is for text in the client's encoding, which JSON cannot hold.
 func inHex[T string | []byte](text T) string { return hex.EncodeToString([]byte(text)) }
-
-func (s *Session) describeChannels() []map[string]string {
-	list := []map[string]string{}
-	if l := s.listening; l != nil {
-		for _, name := range slices.Sorted(maps.Keys(l.channels)) {
-			if l.kept[name] {
-				list = append(list, map[string]string{"name": inHex(name), "encoding": l.hub.key.encoding})
-			}
-		}
-	}
-	return list
-}
 
 func (s *Session) describeStartup() map[string]*string {
 	startup := map[string]*string{}

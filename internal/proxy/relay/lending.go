@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -36,10 +37,10 @@ const (
 type lending struct {
 	census    *control.Census // for the next statement
 	targets   *targets
-	hiding    bool          // see lendHidden
-	signed    signature     // see signNotifications
-	permitted time.Duration // until when; see permitAlterSystem
-	alteredIn uint64        // the epoch of an ALTER SYSTEM that is not known to be carried
+	hiding    bool             // see lendHidden
+	signed    listen.Signature // see signNotifications
+	permitted time.Duration    // until when; see permitAlterSystem
+	alteredIn uint64           // the epoch of an ALTER SYSTEM that is not known to be carried
 }
 
 // met returns the needs that the proxy meets for the session.
@@ -133,7 +134,7 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 	if needs&effects.PIDSetting != 0 {
 		s.set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, exchange.Support)
 	}
-	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening != nil {
+	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening.Any() {
 		s.signNotifications(stmts)
 	}
 	return true

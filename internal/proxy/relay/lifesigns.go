@@ -62,14 +62,14 @@ func (b *Backend) answeredPing(sent byte) {
 	}
 	switch s, l := b.users[0], &b.life; {
 	case s.hub == nil:
-		if l.AnsweredPing(); s.w != nil && s.w.wait == forNews && (s.listening == nil || s.listening.awaitsRound == 0) {
+		if l.AnsweredPing(); s.w != nil && s.w.wait == forNews && !s.listening.AwaitsNews() {
 			s.wake()
 		}
 	case sent == wire.Sync:
 		l.Delivering()
 		b.afterNotifications(func() {
 			l.Delivered()
-			s.hub.midway = false
+			s.hub.HeardAll()
 		})
 	case l.AwaitsSignals():
 		b.r.world.AwaitSignals(b.id, func(err error) {

@@ -182,9 +182,8 @@ func (s *Session) weight() int {
 	for name, value := range s.settings.All() {
 		n += entry + len(name) + len(value)
 	}
-	if l := s.listening; l != nil {
-		n += len(l.queue) + 4*entry*len(l.channels)
-	}
+	channels, queued := s.listening.Size()
+	n += queued + 4*entry*channels
 	if w := s.w; w != nil {
 		n += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.size() + entry*(w.delta.Len()+w.flight.Pending())
 	}

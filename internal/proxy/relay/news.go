@@ -1,13 +1,11 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/probe"
 )
 
 // A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
@@ -15,13 +13,6 @@ import (
 // from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
 
 var errMissedNotifications = failure.StateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
-
-// newsRounds is a hub's round trips.
-type newsRounds struct {
-	round            *channel // stands for the one that is under way
-	begun, delivered uint64   // the number of the latest, and of the latest whose notifications the listeners have
-	behind           []waiter
-}
 
 // mayEndRequest reports whether a ReadyForQuery would be true. If not, the session has ended, or the current step will run again.
 func (s *Session) mayEndRequest() bool {
@@ -41,41 +32,28 @@ func (s *Session) mayEndRequest() bool {
 
 // hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
 func (s *Session) hasNews() bool {
-	l := s.listening
-	if l == nil {
-		return true
-	}
-	h := l.hub
-	if l.awaitsRound == 0 {
-		l.awaitsRound = h.begun + 1
-	}
-	if h.delivered >= l.awaitsRound || l.excused {
-		l.awaitsRound, l.excused = 0, false
-		return true
-	}
-	h.behind, s.r.hubNews = append(h.behind, s.park(forNews)), true
-	return false
+	return s.listening.HasNews(func() waiter { return s.park(forNews) })
 }
 
 // droppedEarlyNews comes before a commit, from which a session's first LISTEN counts. One that was listening already gets
 // what has come on its new channels too, as it does from a server. If it returns false, the current step will run again.
 func (s *Session) droppedEarlyNews() bool {
-	l, w := s.listening, s.w
-	if l == nil || len(l.kept) > 0 || !w.delta.Any(session.Listened) {
+	l, w := &s.listening, s.w
+	if !l.IsNew() || !w.delta.Any(session.Listened) {
 		return true
 	}
 	if w.executed && !s.caughtUp() || !s.hasNews() {
 		return false
 	}
-	l.queue = nil
+	l.DropEarly()
 	return true
 }
 
 // stillListens comes before a commit, which would be acknowledged although notifications are lost. So if some may
 // have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
 func (s *Session) stillListens() bool {
-	l, w := s.listening, s.w
-	if !s.doom.Bereft() && (l == nil || l.hub.gap == nil && !l.hub.session.closed && l.awaitsRound == 0) {
+	l, w := &s.listening, s.w
+	if !s.doom.Bereft() && !l.InDoubt() {
 		return true
 	}
 	if w.executed && !s.caughtUp() {
@@ -90,39 +68,14 @@ func (s *Session) stillListens() bool {
 
 // listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
 func (s *Session) listenerOnlyRead() bool {
-	return (s.listening != nil || s.doom.Bereft()) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
-}
-
-// fetchNews begins a round trip for those who are waiting, unless one is under way.
-func (h *hub) fetchNews() {
-	if h.round != nil || h.gap != nil {
-		return
-	}
-	if h.behind = slices.DeleteFunc(h.behind, func(w waiter) bool { return !w.valid() }); len(h.behind) > 0 {
-		h.begun++
-		h.round = &channel{name: probe.SenderChannel}
-		h.ask("LISTEN", h.round, h.round)
-	}
-}
-
-// answeredRound takes its ReadyForQuery, which must not overtake the notifications that are held.
-func (h *hub) answeredRound() {
-	b := h.session.backend
-	if b == nil || h.gap != nil || !h.round.live {
-		h.round = nil // another will follow
-		return
-	}
-	b.afterNotifications(func() {
-		h.round, h.delivered, h.r.hubNews = nil, h.begun, true
-		wakeAll(&h.behind)
-	})
+	return (s.listening.Any() || s.doom.Bereft()) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
 }
 
 // checkNews limits the wait. A request that has failed goes on without its notifications, and so does a
 // commit, which may hold up the hub. Any other has had its effect, so the only true error for it is the session's end.
 func (s *Session) checkNews(elapsed time.Duration) {
-	r, w, l := s.r, s.w, s.listening
-	if l == nil || l.awaitsRound == 0 {
+	r, w, l := s.r, s.w, &s.listening
+	if !l.AwaitsNews() {
 		s.checkSignOfLife(elapsed)
 		return
 	}
@@ -130,7 +83,7 @@ func (s *Session) checkNews(elapsed time.Duration) {
 	overdue := waited >= r.holdLimit() || s.timing().OutageOutlasts(elapsed) && waited >= r.cfg.Hold/40
 	switch {
 	case w.RequestFailed() && (overdue || !r.serving()), w.started && (overdue || r.serving() && waited >= r.longWait()):
-		l.excused = true
+		l.Excuse()
 		s.wake()
 	case overdue:
 		s.missNotifications()

@@ -20,7 +20,7 @@ import (
 func (w *simulation) newListener() (simpleClient, *server) {
 	c := w.newClient()
 	w.want("listen", c.query("listen a"), "")
-	return c, w.serverOf(simpleClient{s: c.s.listening.hub.session})
+	return c, w.serverOf(simpleClient{s: c.s.r.hubFor(c.s).session})
 }
 
 // repliesWithin sends a Query, and returns what has come after some time.

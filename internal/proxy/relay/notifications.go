@@ -23,7 +23,7 @@ func (b *Backend) notified(msg []byte) {
 		return
 	}
 	switch s := b.users[0]; {
-	case s.w != nil && s.w.holdings.text.mirror.repeats(msg):
+	case s.w != nil && s.w.holdings.text.mirror.Repeats(msg):
 	case first && !r.frontier.Holds(r.now):
 		s.notified(msg)
 	case first && s.hub == nil && s.w != nil && s.w.flight.Pending() > 0:

@@ -138,7 +138,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.HoldingsOfText:
 		s.gotWhatTextHolds(e.role, &row)
 	case exchange.ChannelsAfterText:
-		w.holdings.text.mirror.got(s, row.Value())
+		s.gotChannels(row.Value())
 	case exchange.ModulesBeforeText, exchange.ModulesAfterText, exchange.SeedSown, exchange.SeedSampled, exchange.SeedRestored:
 		w.holdings.text.watch.read(s, e.reads, &row)
 	}

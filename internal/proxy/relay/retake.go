@@ -261,12 +261,12 @@ func (s *Session) setLocksAside() {
 }
 
 // goesFirst reports whether the session is the proxy's own, and is getting back what a failover has taken.
-func (s *Session) goesFirst() bool { return s.retakes != nil || s.hub != nil && s.hub.gap != nil }
+func (s *Session) goesFirst() bool { return s.retakes != nil || s.hub != nil && s.hub.InGap() }
 
 // claimsBehind counts the steps of claims and hubs for which other work must still wait.
 func (r *Relay) claimsBehind() (steps int) {
 	for _, h := range r.hubs {
-		if h.isDeaf() {
+		if h.IsDeaf() {
 			steps++
 		}
 	}

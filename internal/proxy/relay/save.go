@@ -318,7 +318,7 @@ func (s *Session) heldByProcess() *wire.Error {
 	switch w := s.w; {
 	case s.pin != 0:
 		return errHoldingLost(s.pin)
-	case s.listening != nil:
+	case s.listening.Any():
 		return errHoldingLost(session.Channels)
 	case s.unjudged != nil:
 		return errLostToDefinition

@@ -48,7 +48,7 @@ type Session struct {
 	statements session.Statements
 	sequences  session.Sequences
 	seqHome    *Backend // where it last used a sequence
-	listening  *listening
+	listening  listener
 	cursors    *keptCursors
 	floor      route.Ticket // taken after the primary last told it anything
 	seen       seen
@@ -178,7 +178,7 @@ func (s *Session) close() {
 	}
 	s.closed = true
 	s.abandon()
-	s.stopListening()
+	s.listening.Stop()
 	s.dropCursors()
 	if s.w == nil || !s.w.pumping {
 		s.shed()

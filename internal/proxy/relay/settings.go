@@ -303,7 +303,7 @@ func (s *Session) keepChanges(held *session.Settings) {
 		case session.Defaulted:
 			s.dropSetting(c.Name, held)
 		case session.Listened, session.Unlistened:
-			s.keepListening(c)
+			s.listening.Keep(c)
 		}
 	}
 	if d := w.Script.Sets(); d != nil {
