@@ -38,7 +38,7 @@ func (s *Session) reset() {
 	}
 
 	if s.undoDiscard(); w.journal.Told() { // the replay may not come as far
-		w.madeEarlier = w.madeEarlier.with(&w.delta)
+		w.madeEarlier = w.madeEarlier.With(&w.delta)
 	}
 	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
 	w.cursor, w.attempt = w.checkpoint, attempt{}

@@ -3,6 +3,8 @@ package relay
 import (
 	"strings"
 	"testing"
+
+	"holdfast/internal/proxy/relay/takeover"
 )
 
 func TestACrashIsBlamedOnAParseAndNotOnAWaitForAnAgent(t *testing.T) {
@@ -13,7 +15,7 @@ func TestACrashIsBlamedOnAParseAndNotOnAWaitForAnAgent(t *testing.T) {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
 		c.s.Receive(runs(test.text))
-		for range maxCrashes {
+		for range takeover.MaxCrashes {
 			if test.want == noAnswer {
 				w.want(test.name, c.answer(), noAnswer)
 			}

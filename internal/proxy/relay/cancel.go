@@ -23,7 +23,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 		r.keeping.early.add(key, by)
 		return false
 	}
-	if s.w != nil && s.adopted().began > by {
+	if s.w != nil && s.kept.Heir().TrulyBegan(&s.w.clock) > by {
 		return true
 	}
 	r.now = r.world.Now()
@@ -75,7 +75,7 @@ func (s *Session) takeEarlyCancel() {
 
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
-	s.kept.touch()
+	s.kept.Touch()
 	switch w.cancelOwed = 0; {
 	case w.wait == forDelegate:
 		w.cancelOwed = w.clock.Began() // see stoppedByCancel

@@ -83,7 +83,7 @@ func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 		state.Change, state.Transaction = state.Start, state.Start
 		return a
 	}
-	state.State, state.Change, state.WaitType, state.Wait = "idle", at(s.idleFrom(max(s.readyAt, s.since))), "Client", "ClientRead"
+	state.State, state.Change, state.WaitType, state.Wait = "idle", at(s.kept.IdleFrom(max(s.readyAt, s.since))), "Client", "ClientRead"
 	if w != nil && w.executing != nil {
 		state.Query = printable(w.executing.Written(), ascii)
 	} else if w != nil {

@@ -21,7 +21,7 @@ func (s *Session) timing() deadline.Request {
 	r, w := s.r, s.w
 	return deadline.Request{
 		Limits: r.limits(), Now: r.now, Frontier: &r.frontier, Clock: &w.clock, Client: &s.carried,
-		ReadyAt: s.readyAt, Since: w.since, Adopted: s.adopted().waited, ForPrimary: w.wait == forPrimary || w.wait == forVerdict,
+		ReadyAt: s.readyAt, Since: w.since, Adopted: s.kept.Heir().WaitedEarlier(&w.clock), ForPrimary: w.wait == forPrimary || w.wait == forVerdict,
 	}
 }
 
@@ -33,7 +33,10 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			return
 		}
 	}
-	if s.followWait(elapsed); s.outlastsBlock() {
+	if s.kept != nil {
+		s.kept.FollowWait(s.waitSoFar(), elapsed)
+	}
+	if s.outlastsBlock() {
 		return
 	}
 	q := s.timing()
@@ -69,9 +72,9 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		}
 	case forVerdict:
 		switch {
-		case q.CheckVerdict(elapsed, w.owesClient() && !s.judgesInherited()) == deadline.WaitOn: // a new worker needs time to reach an agent
-		case s.judgesInherited():
-			s.carryOn(s.kept.heir)
+		case q.CheckVerdict(elapsed, w.owesClient() && !s.kept.Heir().Waits()) == deadline.WaitOn: // a new worker needs time to reach an agent
+		case s.kept.Heir().Waits():
+			s.carryOn(s.kept.Heir())
 		default:
 			s.giveUpVerdict()
 		}

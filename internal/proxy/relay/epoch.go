@@ -36,7 +36,7 @@ func (r *Relay) changeOver() {
 		case forBackend, forFresh:
 			s.wake()
 		case forVerdict:
-			if !s.w.needsVerdict() && !s.judgesInherited() {
+			if !s.w.needsVerdict() && !s.kept.Heir().Waits() {
 				s.decide(nil)
 			}
 		}

@@ -45,7 +45,7 @@ func (s *Session) becameIdle() {
 		s.expireIn(doomDelay, s.doom.Cause())
 	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:
 		// A new worker leaves a moment to read what came while there was none.
-		s.expireIn(max(s.idleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
+		s.expireIn(max(s.kept.IdleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
 	}
 }
 
@@ -81,7 +81,7 @@ func (s *Session) outlastsBlock() bool {
 	}
 	switch {
 	case !w.HasBlock() || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
-	case !w.started && !s.request.UnderWay() && passed(control.IdleInBlockTimeout, s.idleFrom(w.since)),
+	case !w.started && !s.request.UnderWay() && passed(control.IdleInBlockTimeout, s.kept.IdleFrom(w.since)),
 		w.reprieve.until != 0 && now >= w.reprieve.until && !s.request.UnderWay() && s.readyAt == w.reprieve.readyAt:
 		s.end(errIdleInBlock)
 	case w.Status() != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):

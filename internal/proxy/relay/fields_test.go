@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
 
@@ -34,7 +32,7 @@ func declared(t *testing.T) map[string]fate {
 			}
 		}
 		for carrier := range strings.FieldsSeq(group.note) {
-			if _, has := reflect.TypeFor[Inherited]().FieldByName(carrier); !has && group.fate == summedUp {
+			if _, has := reflect.TypeFor[Inherited]().FieldByNameFunc(func(name string) bool { return strings.EqualFold(name, carrier) }); !has && group.fate == summedUp {
 				t.Errorf("a checkpoint has no %s", carrier)
 			}
 		}
@@ -159,41 +157,5 @@ func TestWhatCannotBeKeptEndsItsSession(t *testing.T) {
 		c.inherit()
 		w.wait(2 * doomDelay)
 		w.want("it has ended for "+name, c.s.closed, true)
-	}
-}
-
-// fillIn gives each part of a value another content that is not zero.
-func fillIn(v reflect.Value, n *uint8) {
-	*n++
-	switch v = opened(v); {
-	case v.Type() == reflect.TypeFor[time.Time]():
-		v.Set(reflect.ValueOf(time.UnixMicro(int64(*n))))
-	case v.Type() == reflect.TypeFor[*wire.Error]():
-		v.Set(reflect.ValueOf(&wire.Error{Message: string(rune(*n)), Cause: string(replay.WorkerDied)}))
-	case v.Type() == reflect.TypeFor[*block.Savepoint]():
-		v.Set(reflect.ValueOf(&block.Savepoint{Name: string(rune(*n)), Outer: &block.Savepoint{Name: "outer"}}))
-	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			fillIn(v.Field(i), n)
-		}
-	case v.Kind() == reflect.Slice:
-		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
-		fillIn(v.Index(0), n)
-	case v.Kind() == reflect.Pointer:
-		v.Set(reflect.New(v.Type().Elem()))
-	case v.Kind() == reflect.Bool:
-		v.SetBool(true)
-	default:
-		v.Set(reflect.ValueOf(*n).Convert(v.Type()))
-	}
-}
-
-func TestEveryFieldOfProgressIsEncoded(t *testing.T) {
-	var want, got progress
-	fillIn(reflect.ValueOf(&want).Elem(), new(uint8))
-	want.doubt = control.Doubt{Backend: want.doubt.Backend, Token: want.doubt.Token, From: want.doubt.From} // the rest is for a replay
-	r := checkpoint.NewReader(want.append(nil))
-	if got.read(r); r.Err() != nil || r.More() || !reflect.DeepEqual(got, want) {
-		t.Errorf("wrote\n%+v, and read\n%+v (%v)", want, got, r.Err())
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/shared/wire"
 )
 
@@ -56,7 +57,7 @@ func (c simpleClient) outcome() string {
 // The loss comes before the first request of each conversation, or while a backend has it.
 func TestALostBlockAnswersByOneRule(t *testing.T) {
 	const fails, ends = "40001 E", "40001 I"
-	deep := "savepoint a" + strings.Repeat(";savepoint b", 2*maxKeptSavepoints)
+	deep := "savepoint a" + strings.Repeat(";savepoint b", 2*takeover.MaxSavepoints)
 	for name, test := range map[string]struct {
 		before string
 		steps  [][2]string

@@ -52,10 +52,10 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 		if link != s.client.Link() {
 			s.client, s.kept = outbox.To(link), nil
 		}
-		if s.kept == nil || !s.kept.slot.Holds() {
+		if !s.kept.Holds() {
 			s.startKeeping()
 		}
-		if s.kept != nil && !s.kept.tooLarge && pass(link) {
+		if s.kept.HasValues() && pass(link) {
 			r.movedAt = r.world.Now()
 			s.close()
 		}

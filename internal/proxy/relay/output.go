@@ -40,7 +40,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 	w.passed += len(p)
 	w.out.Add(p)
 	if s.heard(); w.commit.Token != 0 {
-		s.kept.touch() // a successor could acknowledge the commit with this
+		s.kept.Touch() // a successor could acknowledge the commit with this
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -238,10 +239,10 @@ func (s *Session) decide(killed *wire.Error) {
 	c.GiveUp()
 	w.basis.Blame(s.r.rounds.LostAt)
 	lost := cmp.Or(killed, s.lostState())
-	action, failure := findings{
-		replyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
-		cancelled:  w.cancelled(), goesOn: w.requestGoesOn(), attempts: w.attempts, lost: lost, bar: s.barToReplay(),
-	}.rule(c)
+	action, failure := ruling.Findings{
+		ReplyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
+		Cancelled:  w.cancelled(), GoesOn: w.requestGoesOn(), Attempts: w.attempts, Lost: lost, Bar: s.barToReplay(),
+	}.Rule(c)
 	s.abandon()
 	s.doom.Seal(lost)
 	if w.params = w.initial; c.Phase() == replay.Proven {

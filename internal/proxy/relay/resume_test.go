@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/script"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -108,7 +109,7 @@ func TestARequestThatHasCrashedTwoWorkersIsRefused(t *testing.T) {
 func TestASessionThatCrashesEveryWorkerIsEnded(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.newClient().keep()
-	c.crashOn(slices.Repeat(simpleQuery(insertRow), 10), 2*maxCrashes+1)
+	c.crashOn(slices.Repeat(simpleQuery(insertRow), 10), 2*takeover.MaxCrashes+1)
 	var last []byte
 	for msg := range wire.Messages(c.link.out) {
 		last = msg

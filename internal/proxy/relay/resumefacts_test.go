@@ -38,9 +38,9 @@ func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
 	const hang = time.Minute
 	for _, request := range bothProtocols {
 		w, c := sendInBlock(t, request)
-		c.inherit(func(in *Inherited) { in.stillFor = hang })
+		c.inherit(func(in *Inherited) { in.StillFor = hang })
 		c.inherit()
-		w.want("the agent is asked about all of the hang", c.s.kept.heir.doubt.Unwatched > hang, true)
+		w.want("the agent is asked about all of the hang", c.s.kept.Heir().Doubt.Unwatched > hang, true)
 		w.want("the answer", c.answer(), "")
 	}
 }
@@ -48,7 +48,7 @@ func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
 func TestAWriteThatMayHaveBeenTerminatedIsNotRunAgain(t *testing.T) {
 	for _, request := range bothProtocols {
 		w, c := sendInBlock(t, request)
-		c.inherit(func(in *Inherited) { in.unwatched = true })
+		c.inherit(func(in *Inherited) { in.Unwatched = true })
 		c.inherit()
 		w.want("the answer", c.answer(), failure.CodeSerialization)
 	}
@@ -120,9 +120,9 @@ func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T
 	w, c := sendInBlock(t, simpleQuery(insertRow))
 	w.crash()
 	w.now += w.relay.cfg.Hold
-	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
+	c.inherit(func(in *Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
 	w.wait(w.relay.longWait() / 2)
-	w.want("it still waits", c.s.judgesInherited(), true)
+	w.want("it still waits", c.s.kept.Heir().Waits(), true)
 }
 
 func TestAWaitForAnInheritedVerdictRunsOnAcrossWorkers(t *testing.T) {
@@ -133,7 +133,7 @@ func TestAWaitForAnInheritedVerdictRunsOnAcrossWorkers(t *testing.T) {
 	c.checkpoint()
 	c.inherit()
 	w.wait(w.relay.cfg.Hold / 2)
-	w.want("it still waits", c.s.judgesInherited(), false)
+	w.want("it still waits", c.s.kept.Heir().Waits(), false)
 }
 
 func TestIdleTimeRunsOnAcrossWorkers(t *testing.T) {
@@ -180,7 +180,7 @@ func TestAnOutageThatBeginsWhileAWorkerHangsCountsFromThen(t *testing.T) {
 		w, c := sendInBlock(t, request)
 		hold := w.relay.cfg.Hold
 		w.crash()
-		c.inherit(func(in *Inherited) { in.began, in.stillFor = in.began.Add(-hold/2), hold/2 })
+		c.inherit(func(in *Inherited) { in.Began, in.StillFor = in.Began.Add(-hold/2), hold/2 })
 		w.wait(hold * 4 / 10)
 		w.want("before the limit", len(c.link.out), 0)
 		w.wait(hold / 10)

@@ -178,7 +178,7 @@ func passBackend(from, to *Session) {
 	to.setPin(session.AdvisoryLocks)
 	b.users, b.lastUser = []*Session{to}, to
 	b.reuse.HandOver(&from.user, &to.user)
-	to.kept.touch()
+	to.kept.Touch()
 }
 
 func (c *lockClaim) close() {

@@ -80,9 +80,9 @@ func TestASuccessorRefusesWithinTheLimitIfItStillCan(t *testing.T) {
 	hold := w.relay.cfg.Hold
 	w.crash()
 	w.now += hold
-	c.inherit(func(in *Inherited) { in.owed, in.waitingSince = true, w.Clock().Add(-hold*95/100) })
+	c.inherit(func(in *Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-hold*95/100) })
 	w.wait(hold * 4 / 100)
-	w.want("it still waits", c.s.judgesInherited(), false)
+	w.want("it still waits", c.s.kept.Heir().Waits(), false)
 }
 
 func TestAClientGetsBackTheIdleTimeThatAHoldHasUsed(t *testing.T) {

@@ -102,7 +102,7 @@ func (s *Session) forward(msg []byte) *expect {
 
 func (s *Session) expect(kind byte, role exchange.Role) *expect {
 	w, b := s.w, s.backend
-	s.kept.sentTo(b)
+	s.kept.SentTo(b)
 	e := b.queue.Push()
 	*e = expect{
 		s: s, sent: kind, role: role, simple: w.Script.Active(),

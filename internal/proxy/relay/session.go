@@ -120,7 +120,7 @@ func (s *Session) Receive(p []byte) {
 	}
 	s.r.now = s.r.world.Now()
 	s.r.counters.BytesIn += uint64(len(p))
-	s.kept.received(len(p))
+	s.kept.Received(len(p))
 	dropped := min(len(p), s.toDrop)
 	if p, s.toDrop = p[dropped:], s.toDrop-dropped; len(p) == 0 {
 		return
@@ -198,9 +198,9 @@ func (s *Session) pump() {
 		return
 	}
 	w.pumping = true
-	s.kept.setRunning(true)
+	s.kept.SetRunning(true)
 	s.guarded(s.runSteps)
-	s.kept.setRunning(w.wait == forParser)
+	s.kept.SetRunning(w.wait == forParser)
 	w.pumping = false
 	switch {
 	case s.closed:

@@ -316,7 +316,7 @@ func (s *Session) described(e *expect, types, description []byte) {
 	switch {
 	case st.Shape == 0:
 		st.Describe(types, description)
-		s.revised(st)
+		s.kept.Revised(st, &s.statements)
 	case st.Shape == shape:
 	case w.checking == st:
 		if w.changedShape = st; s.backend.unnamed == st {

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -320,7 +321,7 @@ func (s *Session) keepMade() {
 			s.class.names.noteMissed(name, s.r.now)
 		}
 	}
-	w.madeEarlier.giveTo(s, true)
+	s.keepMadeNames(w.madeEarlier, true)
 	if len(s.unknown) > 0 {
 		s.unknown = slices.DeleteFunc(s.unknown, func(name string) bool { return d.Fate(name) == session.Proven })
 	}
@@ -328,11 +329,11 @@ func (s *Session) keepMade() {
 }
 
 // giveTo ends the transaction. Unless it has shown something or may have committed, the names that are in doubt count as skipped.
-func (m madeNames) giveTo(s *Session, shown bool) {
-	for _, name := range m.made {
+func (s *Session) keepMadeNames(m takeover.MadeNames, shown bool) {
+	for _, name := range m.Made {
 		s.keepName(name)
 	}
-	for _, name := range m.mayMake {
+	for _, name := range m.MayMake {
 		switch {
 		case !shown, s.pin == session.Unnamed:
 		case isAskedList(name):

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/seal"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
@@ -105,10 +106,10 @@ type txn struct {
 	// What the client knew when the backend was lost.
 	live        cursor
 	known       []session.Change
-	owed        bool      // it awaits a reply to something that was sent
-	madeEarlier madeNames // by earlier attempts, of which it has seen replies
-	recovered   bool      // it has outlived a backend
-	drawn       []uint32  // sequences that earlier attempts advanced
+	owed        bool               // it awaits a reply to something that was sent
+	madeEarlier takeover.MadeNames // by earlier attempts, of which it has seen replies
+	recovered   bool               // it has outlived a backend
+	drawn       []uint32           // sequences that earlier attempts advanced
 }
 
 // attempt is what holds for one run of a transaction on one backend.

@@ -3,7 +3,7 @@
 Steps: a session sets it to 12 s. After 9 s its proxy's worker is killed. With CONTROL=1 it is not.
 Expected: the session has ended after 18 s.
 Before: it still answered.
-Cause: a checkpoint (internal/proxy/relay/resumetimes.go) did not say since when a session had been idle.
+Cause: a checkpoint (internal/proxy/relay/takeover/times.go) did not say since when a session had been idle.
 """
 
 import os
