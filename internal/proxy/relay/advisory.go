@@ -91,7 +91,7 @@ func (s *Session) noteLateLocks(stmts []effects.Statement) {
 }
 
 func (s *Session) listLocks(step *advisory.Step, role exchange.Role) {
-	if !s.class.db.analyzer.ListsLocks() {
+	if !s.class.db.Analyzer().ListsLocks() {
 		return
 	}
 	list, logs := step.List(role == exchange.Epilogue)

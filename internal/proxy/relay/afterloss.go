@@ -44,9 +44,9 @@ func (s *Session) judgedAfterLoss() bool {
 		for _, on := range w.relied {
 			names = append(names, on.query.Names()...)
 		}
-		w.refreshAfterLoss = db.refreshes.Request(effects.Changes{}, names...)
+		w.refreshAfterLoss = db.Refreshes().Request(effects.Changes{}, names...)
 	}
-	current, late := r.catalogCurrent(db, w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.viewpoint())
+	current, late := db.Current(w.refreshAfterLoss), db.firstUnanalysed(w.relied, s.viewpoint())
 	if current && late == nil || r.now >= w.clock.Due() {
 		return true
 	}
@@ -66,7 +66,7 @@ func (s *Session) judgedAfterLoss() bool {
 
 // firstUnanalysed notes what each changed text does by now, and returns the first for which that takes time to find out.
 func (db *database) firstUnanalysed(all []relied, as viewpoint) *relied {
-	for i, a := 0, db.analyzer; i < len(all); i++ {
+	for i, a := 0, db.Analyzer(); i < len(all); i++ {
 		if on := &all[i]; a.ChangedSince(on.query, on.version) && (on.now == nil || a.ChangedSince(on.now, on.nowAt)) {
 			if on.now, on.nowAt = a.Along(as.sight).Quick(on.text, as.lexing), a.Version(); on.now == nil {
 				return on
@@ -77,7 +77,7 @@ func (db *database) firstUnanalysed(all []relied, as viewpoint) *relied {
 }
 
 func (s *Session) analyzeAfterLoss(on *relied, as viewpoint, waiting waiter, resume func()) {
-	r, a := s.r, s.class.db.analyzer
+	r, a := s.r, s.class.db.Analyzer()
 	r.world.Analyze(a.Along(as.sight), bytes.Clone(on.text), as.lexing, func(q *effects.Query) {
 		switch r.now = r.world.Now(); {
 		case !waiting.valid():
@@ -96,7 +96,7 @@ func (s *Session) leftUnjudged() bool {
 	if w.check == 0 || w.commit.Phase() == replay.Void {
 		return false
 	}
-	if db.refreshes.Ended(w.refreshAfterLoss) && db.firstUnanalysed(w.relied, s.viewpoint()) == nil {
+	if db.Refreshes().Ended(w.refreshAfterLoss) && db.firstUnanalysed(w.relied, s.viewpoint()) == nil {
 		return leftState(w.relied, s.noteSequences)
 	}
 	s.unjudged = &unjudged{slices.Clone(w.relied), w.refreshAfterLoss, s.viewpoint()}
@@ -125,7 +125,7 @@ func leftState(all []relied, ran func(*effects.Statement)) bool {
 // judgedLate comes ahead of the session's next statement. If it returns false, the session is waiting or has ended.
 func (s *Session) judgedLate() bool {
 	u, db := s.unjudged, s.class.db
-	if !s.r.catalogCurrent(db, u.look) {
+	if !db.Current(u.look) {
 		s.waitAtGate()
 		return false
 	}

@@ -15,7 +15,7 @@ import (
 var sqlNamePreparer, sqlNameCaller = session.Own(probe.NamePreparer, exchange.OIDText), session.Own(probe.NameCaller, exchange.OIDText)
 
 func (s *Session) namePreparer(stmts []effects.Statement) {
-	if len(stmts) == 1 && stmts[0].Kind == effects.PrepareTransaction && s.w.flags&markable != 0 && s.w.inBlock() && !s.class.db.analyzer.Builtin() {
+	if len(stmts) == 1 && stmts[0].Kind == effects.PrepareTransaction && s.w.flags&markable != 0 && s.w.inBlock() && !s.class.db.Analyzer().Builtin() {
 		s.w.own |= namedClient
 		s.run(sqlNamePreparer, exchange.Support, s.blankToken())
 	}
@@ -28,7 +28,7 @@ func (s *Session) nameCaller(role exchange.Role) {
 
 // namesCaller reports whether that must come ahead of a statement outside a block.
 func (s *Session) namesCaller(stmts []effects.Statement) bool {
-	if len(stmts) != 1 || s.w.inBlock() || s.w.Script.Several() || s.class.db.analyzer.Builtin() {
+	if len(stmts) != 1 || s.w.inBlock() || s.w.Script.Several() || s.class.db.Analyzer().Builtin() {
 		return false
 	}
 	flags := stmts[0].Flags | s.flagsOf(&stmts[0])
@@ -50,7 +50,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 	}
 	followsAnother := w.flight.Implicit() && (w.completed || w.flags&effects.OwnTransaction == 0)
 	if s.namesCaller(stmts) && (!w.executed || followsAnother) ||
-		w.inBlock() && w.snapshotTaken && effects.AnyOf(stmts, effects.Unparsed) && !s.class.db.analyzer.Builtin() {
+		w.inBlock() && w.snapshotTaken && effects.AnyOf(stmts, effects.Unparsed) && !s.class.db.Analyzer().Builtin() {
 		s.runAheadOf(stmts, s.nameCaller)
 	}
 }
@@ -58,7 +58,7 @@ func (s *Session) nameAhead(stmts []effects.Statement, bind []byte) {
 // nameAtCommit takes the marker's place for a write that shares its attempt with a statement that commits by itself.
 func (s *Session) nameAtCommit() {
 	w := s.w
-	if w.commit.ByItself() && w.own.has(owesName) && !w.own.has(namedClient) && (w.flight.Implicit() || w.inBlock()) && !s.class.db.analyzer.Builtin() {
+	if w.commit.ByItself() && w.own.has(owesName) && !w.own.has(namedClient) && (w.flight.Implicit() || w.inBlock()) && !s.class.db.Analyzer().Builtin() {
 		s.nameCaller(exchange.Closing)
 	}
 }

@@ -31,7 +31,7 @@ func (w *work) onlyReadItsSnapshot() bool {
 }
 
 func (db *database) environment() replay.Environment {
-	return replay.Environment{Schema: db.analyzer, Settings: db.config.Changes()}
+	return replay.Environment{Schema: db.Analyzer(), Settings: db.config.Changes()}
 }
 
 // noteBasis follows a statement that is being sent.
@@ -46,8 +46,8 @@ func (s *Session) noteBasis(st *effects.Statement) {
 		return
 	}
 	// A new primary has yet to read its catalog. It is asked for the changes that were under way, and any refresh reads the schemas and roles.
-	if w.tenure.Refresh() == 0 && !db.whole && !db.analyzer.Builtin() {
-		w.tenure.Requested(db.refreshes.Request(db.changing, "pg_namespace"))
+	if w.tenure.Refresh() == 0 && !db.Whole() && !db.Analyzer().Builtin() {
+		w.tenure.Requested(db.Refreshes().Request(*db.Changing(), "pg_namespace"))
 	}
 	text := w.text
 	if w.Script.Active() {
@@ -62,7 +62,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	for name := range db.config.ChangedSince(w.basis.First().Settings) {
 		_, fromLogin := s.class.loginValue(name) // to which RESET returns
 		own, _ := s.settings.Get(name)
-		if !outline.OnlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.analyzer, s.unseen(st)) {
+		if !outline.OnlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.Analyzer(), s.unseen(st)) {
 			w.basis.Misread()
 		}
 	}
@@ -70,7 +70,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 
 // compareNames holds a replay's statements against the catalog that is at hand.
 func (s *Session) compareNames() {
-	s.w.tenure.CompareNames(&s.w.basis, s.class.db.analyzer, func(schema string) bool {
+	s.w.tenure.CompareNames(&s.w.basis, s.class.db.Analyzer(), func(schema string) bool {
 		path := s.class.db.orDefaultPath(s.searchPath())
 		return path == "" || s.leadsTo(path, schema)
 	})
@@ -118,7 +118,7 @@ func (s *Session) awaitsSchema() bool {
 	if w.tenure.Refresh() == 0 {
 		return false
 	}
-	if w.refreshAfter = max(w.refreshAfter, w.tenure.Refresh()); !s.r.catalogCurrent(s.class.db, w.tenure.Refresh()) {
+	if w.refreshAfter = max(w.refreshAfter, w.tenure.Refresh()); !s.class.db.Current(w.tenure.Refresh()) {
 		return s.awaitsCatalog()
 	}
 	w.refreshSince = 0

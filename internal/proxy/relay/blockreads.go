@@ -42,7 +42,7 @@ func (s *Session) noteBlockReads(stmts []effects.Statement) {
 	for i := 0; i < len(stmts) && !reads.over; i++ {
 		st := &stmts[i]
 		if reads.over = !effects.ProvenRead(st) || st.RunsCode || st.SetsAny; reads.locked == nil {
-			reads.locked, reads.changes = slices.Clip(st.Tables), s.class.db.changes
+			reads.locked, reads.changes = slices.Clip(st.Tables), s.class.db.Changes()
 		}
 		for _, table := range st.Tables {
 			if len(reads.locked) < mostTables && !slices.Contains(reads.locked, table) {
@@ -93,7 +93,7 @@ func (s *Session) mayDelegate() bool {
 // namesMeanTheSame reports whether the catalog is as it was at the block's first read, and no change is on its way.
 func (s *Session) namesMeanTheSame() bool {
 	db := s.class.db
-	return db.changes == s.w.reads.changes && db.changing.Empty() && db.coming.Empty()
+	return db.Changes() == s.w.reads.changes && db.Changing().Empty() && db.Coming().Empty()
 }
 
 // withinIdleTimeout cuts a time for which the server takes the session to be idle, though it is not.

@@ -43,7 +43,7 @@ func TestAPieceCostsTheSameInALongQuery(t *testing.T) {
 	c.query(insertRow)
 	c.s.activate()
 	c.s.backend = &Backend{}
-	q := c.s.class.db.analyzer.Analyze([]byte("select n as long_query from t"), c.s.told.Lexing)
+	q := c.s.class.db.Analyzer().Analyze([]byte("select n as long_query from t"), c.s.told.Lexing)
 	if q.Statements = make([]effects.Statement, many); !q.UsesCatalog() {
 		t.Fatal("it would not be weighed")
 	}

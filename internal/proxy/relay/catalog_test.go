@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
@@ -75,10 +76,17 @@ func TestNewsOfTheCatalogIsAwaitedOnlyOnceTheOldLeaseIsOver(t *testing.T) {
 	w.play(100 * time.Millisecond)
 	w.want("the value that it was told", w.relay.frontier.Latest.Catalog, uint64(2))
 	w.want("the answer under the old lease", c.query("insert into t values (1)"), "")
-	w.want("the quote meanwhile", w.relay.catalogQuote(), uint64(1))
+	w.want("the quote meanwhile", w.relay.catalogs.Quote(), uint64(1))
 	w.play(500 * time.Millisecond)
 	w.want("the answer after it", c.query("insert into t values (2)"), noAnswer)
 	w.fetchesStall = false
 	w.want("the answer once it knows", c.answer(), "")
-	w.want("the quote then", w.relay.catalogQuote(), uint64(2))
+	w.want("the quote then", w.relay.catalogs.Quote(), uint64(2))
+}
+
+// databaseWith returns one that belongs to no relay.
+func databaseWith(a *effects.Analyzer) *database {
+	db := &database{Copy: new(catalog.Copy)}
+	db.StandIn(a)
+	return db
 }

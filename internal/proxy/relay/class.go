@@ -87,7 +87,8 @@ func (who *Identity) isNews() bool { return !who.member && who.Outset.RoleOID !=
 func (r *Relay) newClass(who Identity) *class {
 	db := r.databases[databaseKey(&who)]
 	if db == nil {
-		db = &database{name: who.Database}
+		db = &database{r: r}
+		db.Copy = r.catalogs.Open(who.Database, db)
 		r.databases[databaseKey(&who)] = db
 	}
 	db.classes++
@@ -109,6 +110,7 @@ func (r *Relay) forgetClass(key classKey, c *class) {
 	r.sched.Forget(c.Class)
 	if c.db.classes--; c.db.classes == 0 {
 		delete(r.databases, databaseKey(&c.Identity))
+		c.db.Close()
 	}
 }
 

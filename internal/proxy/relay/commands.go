@@ -275,7 +275,7 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 // standInForCommand gives the backend a transaction to end. The server treats a batch's later Executes otherwise than its first, so it gets one if more may follow.
 func (s *Session) standInForCommand() {
 	w := s.w
-	follows, seen := !w.HasBlock() && !w.Script.Active() && !s.class.db.analyzer.Builtin(), 0
+	follows, seen := !w.HasBlock() && !w.Script.Active() && !s.class.db.Analyzer().Builtin(), 0
 	for msg := range wire.Messages(w.unread()) {
 		if seen++; seen == 2 {
 			follows = follows && msg[0] != wire.Sync

@@ -26,7 +26,7 @@ func (s *Session) followedNames(st *effects.Statement) []string {
 	if len(st.Makes) == 0 {
 		return nil
 	}
-	all := outline.SortedUnion(s.class.db.analyzer.StoredGets(), s.r.readUnset)
+	all := outline.SortedUnion(s.class.db.Analyzer().StoredGets(), s.r.readUnset)
 	return slices.DeleteFunc(all, func(name string) bool { return !outline.StartsAny(name, st.Makes) })
 }
 

@@ -88,7 +88,7 @@ func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, typ
 func (s *Session) copiesRecord() []byte {
 	l := &s.w.holdings
 	if c := &l.copies; c.known > 0 && c.known == c.expected && !c.doubted && l.unsure&control.NoNotification == 0 {
-		database := s.class.db.name
+		database := s.class.db.Name()
 		return fmt.Appendf(nil, "%x %x %x", c.messages, database, s.r.cfg.AuthorKey.Seal(database, c.messages))
 	}
 	return nil

@@ -93,7 +93,7 @@ func (s *Session) mayCopyCursor(st *effects.Statement) bool {
 	digits, _ := s.settings.Get("extra_float_digits")
 	single := w.Script.Active() && len(w.Script.Query().Statements) == 1 && w.backendBlock.CommitsQuery() || !w.Script.Active() && bytes.HasPrefix(w.unread(), syncMessage)
 	return single && !w.HasBlock() && w.holdings.statements == 1 && !w.cursorUnfit && s.pin == 0 && !s.locks.Any() && s.reported() == s.told &&
-		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.analyzer.Builtin() &&
+		st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0 && !s.class.db.Analyzer().Builtin() &&
 		len(s.cursors.all()) < mostCursors && r.cursors.bytes < r.cfg.MaxMemory/cursorsPart &&
 		strings.HasPrefix(s.told.Get("DateStyle"), "ISO") && s.told.Get("IntervalStyle") != "sql_standard" && !roundsFloats(digits)
 }

@@ -79,7 +79,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.giveUpVerdict()
 		}
 	case forTask:
-		if w.schema.publishing && q.OutageOutlasts(elapsed) {
+		if w.schema.Publishing() && q.OutageOutlasts(elapsed) {
 			s.acknowledge() // with no primary nobody is judged, and every proxy reads the next one's catalog
 		}
 	case forNews:

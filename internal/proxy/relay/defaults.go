@@ -51,12 +51,12 @@ func (c *class) planLogin() (p plan) {
 	for i := range c.Outset.Defaults {
 		old := &c.Outset.Defaults[i]
 		if d := findDefault(now.Defaults, old.Name); d == nil || !bytes.Equal(d.Value, old.Value) {
-			p.outrank(cmp.Or(d, old), old.Value, true, c.db.analyzer)
+			p.outrank(cmp.Or(d, old), old.Value, true, c.db.Analyzer())
 		}
 	}
 	for i := range now.Defaults {
 		if d := &now.Defaults[i]; findDefault(c.Outset.Defaults, d.Name) == nil {
-			p.outrank(d, d.Without, d.HasWithout, c.db.analyzer)
+			p.outrank(d, d.Without, d.HasWithout, c.db.Analyzer())
 		}
 	}
 	p.packet.Merge(&c.startup)

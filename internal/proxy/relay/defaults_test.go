@@ -95,7 +95,7 @@ func TestAPlanOutranksWhatItCanAndNamesTheRest(t *testing.T) {
 		{now: list{privileged("session_replication_role")}, impossible: true},
 		{was: list{custom("of_a_module", "1")}, impossible: true},
 	} {
-		class := class{db: &database{analyzer: analyzer}}
+		class := class{db: databaseWith(analyzer)}
 		class.Outset.Defaults, class.logins.latest.Defaults = c.was, c.now
 		p := class.planLogin()
 		var packet []string

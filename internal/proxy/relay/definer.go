@@ -20,7 +20,7 @@ var (
 
 // noteSetByCode follows a statement whose code may change a setting, or leave it at its default, where a reload must still reach it.
 func (s *Session) noteSetByCode(name string) {
-	a := s.class.db.analyzer
+	a := s.class.db.Analyzer()
 	listed := !outline.IsCustom(name) && !session.Identity(name) && name != control.IdleSessionTimeout // no backend has the session's value of that
 	if !a.Builtin() && !s.startup.Has(name) && (!s.isAnyones(name) || listed && a.ListsSettings()) {
 		s.w.delta.Add(session.ByCode, name)

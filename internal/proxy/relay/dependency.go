@@ -17,7 +17,7 @@ func (s *Session) inContext(st *effects.Statement) tenure.Statement {
 	w := s.w
 	c := tenure.Statement{Statement: st, Body: s.executes(st), InBlock: w.HasBlock()}
 	c.Unknown = s.unseen(c.Runs())
-	c.MeetsOwnDDL = w.flags&effects.Schema != 0 && (w.schema.untold || st.Kind == effects.Execute || w.query == nil || w.query.DependsOn(&w.schema.changes))
+	c.MeetsOwnDDL = w.flags&effects.Schema != 0 && (w.schema.Untold() || st.Kind == effects.Execute || w.query == nil || w.schema.Affects(w.query))
 	return c
 }
 

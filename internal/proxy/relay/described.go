@@ -68,7 +68,7 @@ func (s *Session) mirrorToRun(name string, st *session.Statement) bool {
 	}
 	b.statements[name].shape = st.Shape // until the description says otherwise
 	e := s.send(s.r.named(wire.Describe, 'S', name), exchange.Support)
-	if e.reads, e.st, e.name = exchange.StatementShape, st, name; st.Checked == s.class.db.changes {
+	if e.reads, e.st, e.name = exchange.StatementShape, st, name; st.Checked == s.class.db.Changes() {
 		return true
 	}
 	s.w.checking = st

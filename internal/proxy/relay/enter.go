@@ -102,7 +102,7 @@ func (s *Session) checkRoom() step {
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || r.catalogCurrent(db, w.refresh)) {
+	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh)) {
 		return true
 	}
 	s.waitAtGate()

@@ -45,7 +45,7 @@ func (r *Relay) changeOver() {
 	for _, s := range r.active {
 		if (s.w.wait == forPrimary || s.w.wait == forVerdict) && !r.holding(s.class.db) {
 			r.sched.Expect(s.class.Class) // the server has little else to do while its epoch opens
-			r.expectCatalog(s.class.db)
+			s.class.db.Expect()
 		}
 	}
 }
@@ -61,7 +61,7 @@ func (b *Backend) carry() bool {
 	}
 	b.enter(pool.Carried)
 	b.id.Epoch, b.replica = r.view.Epoch, b.id.Node != r.view.Primary
-	b.checks.Invalidate(0, b.class.db.refreshes.Next()) // it has not heard of a change that the failover lost, but the analyses have
+	b.checks.Invalidate(0, b.class.db.Refreshes().Next()) // it has not heard of a change that the failover lost, but the analyses have
 	return true
 }
 

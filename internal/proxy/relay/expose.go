@@ -82,7 +82,7 @@ func (s *Session) sends(st *effects.Statement) bool {
 	if body := s.executes(st); body != nil {
 		st = &body[0]
 	}
-	switch inReach := s.class.db.analyzer.WithinReach()&effects.Outside != 0; {
+	switch inReach := s.class.db.Analyzer().WithinReach()&effects.Outside != 0; {
 	case s.w.skips(st):
 		return false
 	case flags&effects.Unparsed != 0, inReach && s.unseen(st):
@@ -117,9 +117,9 @@ func (s *Session) mayExposeCommit() bool {
 	w := s.w
 	var kind control.Exposure
 	switch {
-	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.analyzer.Builtin():
+	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.Analyzer().Builtin():
 		return true
-	case w.flags&effects.Schema != 0 && w.schema.besideWrites:
+	case w.flags&effects.Schema != 0 && w.schema.BesideWrites():
 		if w.flags |= effects.Exposes | effects.Deferred; w.doubts.madeDeferrable {
 			kind.Skips = control.Unseen
 		}

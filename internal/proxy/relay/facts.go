@@ -27,7 +27,7 @@ var sqlFacts = func() (all [probe.AllFacts + 1]*session.Statement) {
 
 // askFacts sends the statement, if there is anything to ask.
 func (s *Session) askFacts(f probe.Facts, sequence uint32) {
-	if s.class.db.analyzer.Builtin() {
+	if s.class.db.Analyzer().Builtin() {
 		f &^= probe.SettingsHash | probe.SequenceState // its defaults are fixed, and it keeps no reservations
 	} else if f&probe.SettingsHash != 0 {
 		f = f&^probe.SettingsHash | s.factsForHash()

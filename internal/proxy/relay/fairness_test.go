@@ -120,7 +120,7 @@ func TestAFloodFromOneUserHardlyDelaysAnother(t *testing.T) {
 
 // makeSlow has the scheduler see a statement keep its backend for long, a few times.
 func makeSlow(s *Session, text string) {
-	shape := s.class.Shape(s.class.db.analyzer.Analyze([]byte(text), s.told.Lexing).ShapeID)
+	shape := s.class.Shape(s.class.db.Analyzer().Analyze([]byte(text), s.told.Lexing).ShapeID)
 	for range 4 {
 		(&pool.Backend{Line: &s.class.Primary, Node: s.class.Node("a")}).Learn(&pool.Request{Shape: shape}, 0, time.Second, false)
 	}

@@ -5,7 +5,7 @@ var schemaFates = []fated{
 	{safelyLost, "reprieve: until readyAt", "a successor times a lost block by the session's setting"},
 	{summedUp, "judgement: relied check", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "Draws: rowsSince", "doubt marked proven uncovered locking replied"},
-	{summedUp, "schemaChange: changes untold besideWrites asked announcement publishing; Draws: setsBack justSet", "debts"},
+	{summedUp, "Change: changes untold besideWrites asked announcement publishing; Draws: setsBack justSet", "debts"},
 	{safelyLost, "Draws: round heldFor showsNone late", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, `made: anything tables code; judgement: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked
 		owesRefresh owesDomains behindLeaver refreshSince partSince refreshAfterLoss; steering: spelt anywhere becomes resets typed`, "they steer a run that is over"},

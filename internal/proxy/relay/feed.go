@@ -36,7 +36,7 @@ func (a agents) Answered(answer *control.Frontier) {
 	leaseEnd := r.frontier.Heard() + r.frontier.Latest.Lease
 	if r.reaches.LeaveOut(answer); r.frontier.Answer(r.now, answer, r.view.Epoch) {
 		if answer.Catalog != catalog {
-			r.catalogMoved(catalog, leaseEnd)
+			r.catalogs.Moved(catalog, leaseEnd)
 		}
 		if answer.Demand != 0 && answer.Demand != demand {
 			r.frontier.Ticket() // a statement waits for the agent to hear it quoted
@@ -65,7 +65,7 @@ func (r *Relay) askFrontier() time.Duration {
 		}
 		r.frontier.Sent(r.now)
 		request := control.FrontierRequest{
-			Catalog: r.catalogQuote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
+			Catalog: r.catalogs.Quote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
 			NeedsFlush: r.seals.Awaited(),
 		}
 		r.tellOfReplays(&request)

@@ -48,7 +48,7 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 	if lists != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) {
 			for _, list := range lists {
-				s.run(reuse.RightsQuestion(s.class.db.analyzer), role, list).reads = exchange.SchemaClosed
+				s.run(reuse.RightsQuestion(s.class.db.Analyzer()), role, list).reads = exchange.SchemaClosed
 			}
 		})
 	}

@@ -46,7 +46,7 @@ func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool
 
 // hidesText reports whether a statement's free text may be more than plain words and constants.
 func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
-	a := s.class.db.analyzer
+	a := s.class.db.Analyzer()
 	hides := !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
 	for value := range outline.BoundValues(bind) {
 		hides = hides || a.CallsIn(value) > 0
@@ -56,7 +56,7 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 
 // readyForText comes just ahead of statements.
 func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
-	if s.backend.triggers.mayBeMet(stmts) && !s.class.db.analyzer.Builtin() {
+	if s.backend.triggers.mayBeMet(stmts) && !s.class.db.Analyzer().Builtin() {
 		s.w.holdings.text.sendAhead(s, stmts, true)
 	}
 	var texts [][]byte
@@ -110,7 +110,7 @@ func (s *Session) watchStatements(stmts ...effects.Statement) {
 
 func (s *Session) askWhatTextHolds() {
 	t := &s.w.holdings.text
-	if t.unasked && s.class.db.analyzer.ListsLocks() {
+	if t.unasked && s.class.db.Analyzer().ListsLocks() {
 		s.run(sqlHoldingsSoFar, exchange.Support).reads = exchange.HoldingsOfText
 	}
 	t.unasked = false

@@ -51,7 +51,7 @@ func (s *Session) askFresh() {
 	}
 	// What a replica says of a statement's columns is kept even if the read runs
 	// again, so it must have the latest schema.
-	schema, known := r.frontier.FreshAt(r.schemaTicket)
+	schema, known := r.frontier.FreshAt(r.catalogs.Ticket())
 	if known && !w.recovered && (w.shape.Quick() || r.frontier.Quiet()) {
 		w.hopeful = max(schema, r.frontier.Latest.Safe)
 	}
@@ -71,7 +71,7 @@ func (s *Session) needed() (control.LSN, bool) {
 // startProof comes before the read is sent to a replica's backend.
 func (s *Session) startProof(b *Backend) {
 	w, frontier := s.w, &s.r.frontier
-	w.node, w.schemaThen = b.id.Node, s.class.db.replicas.Have
+	w.node, w.schemaThen = b.id.Node, s.class.db.OnReplicas()
 	reported := b.reportHolds()
 	if w.replayed = 0; reported {
 		w.replayed, _ = frontier.Replayed(w.node)

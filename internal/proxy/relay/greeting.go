@@ -121,7 +121,7 @@ func (s *Session) needsRights() bool {
 
 // isAnyones reports whether a setting is known to take no right but, for a role, membership.
 func (s *Session) isAnyones(name string) bool {
-	a := s.class.db.analyzer
+	a := s.class.db.Analyzer()
 	return lendable(name) || outline.AffectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
 		name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
 }

@@ -66,7 +66,7 @@ func (s *Session) runsToItsEnd(bind []byte) bool {
 
 // mayHide reports whether the list can hold a name.
 func (s *Session) mayHide(name string) bool {
-	return name != reuse.AnyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.analyzer.MayHide(name)
+	return name != reuse.AnyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.Analyzer().MayHide(name)
 }
 
 // lendHidden comes ahead of statements that have been rewritten to read the list.

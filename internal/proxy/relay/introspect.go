@@ -45,7 +45,7 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	const counters = standbysUse | effects.ResetsUse | effects.Counters | effects.Flushes
 	needs, hidden, _ := s.needsOf(stmts)
 	switch {
-	case needs|hidden == 0 || s.w.Status() == wire.Failed || s.class.db.analyzer.Builtin():
+	case needs|hidden == 0 || s.w.Status() == wire.Failed || s.class.db.Analyzer().Builtin():
 		return true
 	case hidden&effects.Channels != 0 && s.listening.Any():
 		s.refuse(errHiddenChannels)
@@ -67,7 +67,7 @@ var errHiddenSources = failure.Explained(failure.New(failure.CodeUnsupported, "a
 
 // lendIntrospection gives the stand-ins of these needs what they read.
 func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.Flags) {
-	if needs|hidden == 0 && flags&effects.Opaque == 0 || s.class.db.analyzer.Builtin() {
+	if needs|hidden == 0 && flags&effects.Opaque == 0 || s.class.db.Analyzer().Builtin() {
 		return
 	}
 	lend := func(setting string, value any) { s.set(setting, new(string(asJSON(value))), true, exchange.Support) }

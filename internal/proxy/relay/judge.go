@@ -62,7 +62,7 @@ type relied struct {
 // analyze returns what text does, by the catalog that is at hand; enter makes
 // sure that it is current. It returns nil if the session must wait.
 func (s *Session) analyze(text []byte) *effects.Query {
-	w, a, lexing := s.w, s.class.db.analyzer, s.told.Lexing
+	w, a, lexing := s.w, s.class.db.Analyzer(), s.told.Lexing
 	w.text = text
 	if q := s.quick(text); q != nil {
 		return q
@@ -97,7 +97,7 @@ type analysis struct {
 // effectsOf is analyze for a prepared statement.
 func (s *Session) effectsOf(st *session.Statement) *effects.Query {
 	text := st.Written()
-	if a := s.class.db.analyzer; !s.stillHolds(st) {
+	if a := s.class.db.Analyzer(); !s.stillHolds(st) {
 		q := s.analyze(text)
 		if q == nil {
 			return nil
@@ -149,17 +149,17 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 		q.Confirmed = !effects.AnyOf(q.Statements, effects.Opaque)
 	}
 	if !w.started { // what it was taken to do before a wait was never acted on
-		w.relied = slices.DeleteFunc(w.relied, func(on relied) bool { return on.version != db.analyzer.Version() })
+		w.relied = slices.DeleteFunc(w.relied, func(on relied) bool { return on.version != db.Analyzer().Version() })
 	}
 	switch {
 	case q == nil || !q.UsesCatalog():
-	case w.replica && s.backend != nil && db.analyzer.ChangedSince(q, db.replicas.Have.Definitions):
+	case w.replica && s.backend != nil && db.Analyzer().ChangedSince(q, db.OnReplicas().Definitions):
 		s.rerunAlone()
 		return false
 	case w.read && !w.replica && w.distrust:
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
-	case w.attempts > 0 && w.Pos() <= w.live.Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.analyzer.ChangedSince(q, w.firstJudged):
+	case w.attempts > 0 && w.Pos() <= w.live.Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
 		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
@@ -172,16 +172,16 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if here := [2]int{w.Pos(), w.Script.Next()}; here != w.refreshFor {
 		w.refresh, w.refreshFor = 0, here
 	}
-	if !q.UsesCatalog() || !db.loaded {
+	if !q.UsesCatalog() || !db.Loaded() {
 		return
 	}
-	w.rely(relied{query: q, text: text, version: db.analyzer.Version(), fresh: true})
-	if !db.coming.Empty() && !w.seat.shared() && q.DependsOn(&db.coming) {
+	w.rely(relied{query: q, text: text, version: db.Analyzer().Version(), fresh: true})
+	if !db.Coming().Empty() && !w.seat.shared() && q.DependsOn(db.Coming()) {
 		w.stale, w.unstacked = true, w.unstacked || !w.surveyed
 	}
 	var at effects.Changes
-	if !db.changing.Empty() && q.DependsOn(&db.changing) {
-		if at, w.stale = db.changing, !w.seat.shared(); !w.surveyed && !w.started {
+	if !db.Changing().Empty() && q.DependsOn(db.Changing()) {
+		if at, w.stale = *db.Changing(), !w.seat.shared(); !w.surveyed && !w.started {
 			w.distrust, w.unstacked = true, true // so it has a marker, and the backend to itself
 		}
 		w.distrust = w.distrust || !w.replica && w.runsCode(q)
@@ -190,7 +190,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if s.backend != nil && !w.replica && !w.HasBlock() && w.runsCode(q) {
 		w.distrust = true
 	}
-	if !w.surveyed && db.replicas.Have.Outdated(db.analyzer, q) {
+	if !w.surveyed && db.OnReplicas().Outdated(db.Analyzer(), q) {
 		w.solo = true
 	}
 	if w.refresh != 0 || s.pin == session.Unnamed {
@@ -202,12 +202,12 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
 	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
-	if !db.whole && (db.generation != 0 || !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
-		db.analyzer.Untriggered() && declares(q) || db.analyzer.NeedsLookAtTypes(q) || q.RestsOnRights() {
+	if (db.Partial() || !db.Whole() && !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
+		db.Analyzer().Untriggered() && declares(q) || db.Analyzer().NeedsLookAtTypes(q) || q.RestsOnRights() {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}
 	if !at.Empty() {
-		w.refresh = db.refreshes.Request(at)
+		w.refresh = db.Refreshes().Request(at)
 	}
 }
 
@@ -241,12 +241,12 @@ func (s *Session) judgedAgain() bool {
 	if s.skipsCatalog() {
 		return true
 	}
-	if w.refreshAfter == 0 && !db.changing.Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(&db.changing) }) {
-		w.refreshAfter = db.refreshes.Request(db.changing)
+	if w.refreshAfter == 0 && !db.Changing().Empty() && slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.DependsOn(db.Changing()) }) {
+		w.refreshAfter = db.Refreshes().Request(*db.Changing())
 	}
 	if w.owesRefresh && w.backendStatus == wire.Idle && !w.flight.Open() { // until then it may have locked a catalog
 		if w.owesRefresh = false; !w.commit.Failed() && r.serving() {
-			s.needRefresh(db.refreshes.Next())
+			s.needRefresh(db.Refreshes().Next())
 		}
 	}
 	// More of its statements are to come, and then their check.
@@ -257,7 +257,7 @@ func (s *Session) judgedAgain() bool {
 	if len(w.relied) == 0 {
 		return !s.followsSuspect()
 	}
-	if (!r.catalogCurrent(db, w.refreshAfter) || !r.serving()) && s.awaitsCatalog() {
+	if (!db.Current(w.refreshAfter) || !r.serving()) && s.awaitsCatalog() {
 		return false
 	}
 	if w.refreshSince = 0; s.overtaken() {
@@ -265,11 +265,11 @@ func (s *Session) judgedAgain() bool {
 		s.rerunAlone()
 		return false
 	}
-	for i, version := 0, db.analyzer.Version(); i < len(w.relied); i++ {
+	for i, version := 0, db.Analyzer().Version(); i < len(w.relied); i++ {
 		on := w.relied[i]
 		// A cursor's code, or a deferred trigger, goes by the path of a later moment.
 		steered := s.steeredFrom(on.query) && runsCode(on.query)
-		if !steered && (on.version == version || !db.analyzer.ChangedSince(on.query, on.version)) {
+		if !steered && (on.version == version || !db.Analyzer().ChangedSince(on.query, on.version)) {
 			w.relied[i].version, w.relied[i].fresh = version, on.fresh && early
 			continue
 		}
@@ -286,7 +286,7 @@ func (s *Session) judgedAgain() bool {
 		return false
 	}
 	if !early && w.check != 0 {
-		w.check, w.unchecked, s.backend.checks.heard = 0, 0, db.news()
+		w.check, w.unchecked, s.backend.checks.heard = 0, 0, db.News()
 		w.draws.Checked()
 	}
 	for _, name := range w.suspects {
@@ -425,7 +425,7 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 			}
 		}
 		w.opaque = w.opaque || st.Flags&effects.Opaque != 0 && !w.commit.Failed()
-		w.schema.add(&st)
+		w.schema.Add(&st)
 	}
 	w.tenure.MissedSight()
 	s.note(stmts)

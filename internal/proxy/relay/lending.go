@@ -61,10 +61,10 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 		return nil
 	}
 	met := s.met() | effects.ComputedNames
-	if s.class.db.analyzer.Builtin() {
+	if s.class.db.Analyzer().Builtin() {
 		met &= effects.OwnPID
 	}
-	return effects.Rewrite(text, s.told.Lexing, stmts, met, s.key.PID, s.class.db.analyzer.Shadowed(s.searchPath())...)
+	return effects.Rewrite(text, s.told.Lexing, stmts, met, s.key.PID, s.class.db.Analyzer().Shadowed(s.searchPath())...)
 }
 
 // lendNeeds comes between enter and the statements. bind is their Bind, if they
@@ -96,7 +96,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
 		s.exposeStatements(false, false) // it may name one of another session's
 	}
-	if (bind == nil || len(bind) > 0) && s.owesProof(stmts) && !s.provesAhead(stmts) {
+	if (bind == nil || len(bind) > 0) && s.class.db.OwesProof(stmts) && !s.provesAhead(stmts) {
 		s.proveProxy(exchange.Support)
 	}
 	if needs&effects.ComputedNames != 0 && (bind == nil || len(bind) > 0) {
@@ -180,7 +180,7 @@ func (s *Session) takeCensus(q control.Question) *control.Census {
 }
 
 func (s *Session) lendCensus(needs effects.Needs) bool {
-	b, builtin := s.backend, s.class.db.analyzer.Builtin()
+	b, builtin := s.backend, s.class.db.Analyzer().Builtin()
 	q := control.Question{Node: b.id.Node, Activity: needs&effects.Activity != 0, ASCII: s.told.Get("server_encoding") != "UTF8"}
 	if needs&effects.Signals != 0 {
 		q.To = 1<<32 - 1

@@ -37,7 +37,7 @@ func (b *Backend) ping() {
 		return
 	}
 	s := b.users[0]
-	if s.w != nil && s.w.started || s.pin != session.AdvisoryLocks && s.pin != session.Channels || s.class.db.analyzer.Builtin() {
+	if s.w != nil && s.w.started || s.pin != session.AdvisoryLocks && s.pin != session.Channels || s.class.db.Analyzer().Builtin() {
 		return
 	}
 	b.sendPing(s.hub != nil)

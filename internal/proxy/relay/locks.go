@@ -92,7 +92,7 @@ func (s *Session) asReplay() replayqueue.Standing {
 	if w == nil {
 		return replayqueue.Standing{}
 	}
-	return replayqueue.Standing{Locks: w.basis.Locks(), LockEpoch: w.basis.LockEpoch(), CaughtUp: w.caughtUp, HasBackend: s.backend != nil, Database: db.name, Catalog: db.analyzer}
+	return replayqueue.Standing{Locks: w.basis.Locks(), LockEpoch: w.basis.LockEpoch(), CaughtUp: w.caughtUp, HasBackend: s.backend != nil, Database: db.Name(), Catalog: db.Analyzer()}
 }
 
 // tendReplays settles the replays that the latest frontier shows to be in time, or too late.

@@ -103,8 +103,8 @@ func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, at
 		}
 	}
 	c := s.class
-	if c.snapshotDefault = c.snapshotDefault || m.SnapshotDefault; c.db.analyzer == nil {
-		c.db.analyzer = outdated
+	if c.snapshotDefault = c.snapshotDefault || m.SnapshotDefault; c.db.Analyzer() == nil {
+		c.db.StandIn(outdated)
 	}
 	r.sessions[s.key] = s
 	s.inherit(c.bequest)

@@ -141,7 +141,7 @@ func TestAHubsPositionWaitsForTheSignalsOfEarlierCommits(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	hub.backend.class.db.analyzer = postgres // the built-in database is not pinged
+	hub.backend.class.db.StandIn(postgres) // the built-in database is not pinged
 	hub.notify("a")
 	w.wait(time.Second)
 	w.want("its position before them", hub.backend.life.UpTo(), control.LSN(0))

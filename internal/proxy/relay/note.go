@@ -14,7 +14,7 @@ import (
 func (s *Session) note(stmts []effects.Statement) {
 	w := s.w
 	w.executed = true
-	s.backend.reuse.NoteUse(&s.user, s.class.db.analyzer.Version())
+	s.backend.reuse.NoteUse(&s.user, s.class.db.Analyzer().Version())
 	if c := &w.Script; c.Active() && c.Message()[0] == wire.Query {
 		s.noteSample(c.Query(), nil, nil)
 	}
@@ -36,7 +36,7 @@ func (s *Session) note(stmts []effects.Statement) {
 			s.backend.reuse.MakePrivate() // the catalog does not show what it may have left there
 		}
 		if s.backend.reuse.NoteSoil(s.needing(), st, s.w.made.anything); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
-			flags |= s.class.db.analyzer.WithinReach()
+			flags |= s.class.db.Analyzer().WithinReach()
 		}
 		if st.Splices {
 			flags |= effects.Outside

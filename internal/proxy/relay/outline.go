@@ -17,7 +17,7 @@ func (s *Session) outline() *outline.Txn {
 
 func (s *Session) outlineInto(t *outline.Txn) {
 	w := s.w
-	t.Analyzer, t.Query, t.Settings, t.Startup, t.Delta, t.Source = s.class.db.analyzer, w.query, &s.settings, &s.startup, &w.delta, (*source)(s)
+	t.Analyzer, t.Query, t.Settings, t.Startup, t.Delta, t.Source = s.class.db.Analyzer(), w.query, &s.settings, &s.startup, &w.delta, (*source)(s)
 	t.Now, t.Flags, t.Pin, t.Greeted = s.r.now, w.flags, s.pin, s.told != nil
 	t.Started, t.Executed, t.Block, t.InBlock, t.Failed = w.started, w.executed, w.HasBlock(), w.inBlock(), w.Status() == wire.Failed
 	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.read, w.replica, w.stale
@@ -50,7 +50,7 @@ type serving Session
 func (o *serving) describe(r *reuse.Request) {
 	w, db := o.w, o.class.db
 	(*Session)(o).outlineInto(&r.Txn)
-	r.User, r.Needs, r.Class, r.DB, r.Reloads, r.Refreshes = &o.user, &w.needs, &o.class.reuse, &db.reuse, &db.reloads, &db.refreshes
+	r.User, r.Needs, r.Class, r.DB, r.Reloads, r.Refreshes = &o.user, &w.needs, &o.class.reuse, &db.reuse, &db.reloads, db.Refreshes()
 	r.First, r.Server, r.Unreported = w.first, o, w.unreported
 }
 

@@ -18,6 +18,6 @@ func (s *Session) overtaken() bool {
 	inDoubt := w.plansLate() && w.check != 0 && checks.Invalidated(w.check)
 	needed, _ := checks.Needed()
 	return inDoubt && checks.AwaitsPrimary() || slices.ContainsFunc(w.relied, func(on relied) bool {
-		return w.schemaThen.Outdated(db.analyzer, on.query) || inDoubt && !db.refreshes.CoverAll(needed) && on.query.ComputesNames()
+		return w.schemaThen.Outdated(db.Analyzer(), on.query) || inDoubt && !db.Refreshes().CoverAll(needed) && on.query.ComputesNames()
 	})
 }

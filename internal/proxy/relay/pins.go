@@ -106,7 +106,7 @@ var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
 
 func (s *Session) readHoldings() {
 	switch {
-	case s.class.db.analyzer.Builtin():
+	case s.class.db.Analyzer().Builtin():
 		s.run(sqlBuiltinHoldings, exchange.Epilogue).reads = exchange.Holdings
 	case s.w.holdings.text.ran:
 		s.run(sqlAllHoldings, exchange.Epilogue).reads = exchange.HoldingsOfText

@@ -100,10 +100,10 @@ func (a *asker) Warm(pb *pool.Backend) bool {
 	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
 }
 
-func (a *asker) IsTable(name string) bool { return a.class.db.analyzer.IsRelation(name) }
+func (a *asker) IsTable(name string) bool { return a.class.db.Analyzer().IsRelation(name) }
 
 func (a *asker) Altered(table string) bool {
-	return slices.Contains(a.class.db.coming.Names, table) || slices.Contains(a.class.db.changing.Names, table)
+	return slices.Contains(a.class.db.Coming().Names, table) || slices.Contains(a.class.db.Changing().Names, table)
 }
 
 func backendOf(b *pool.Backend) *Backend { return b.Owner.(*Backend) }

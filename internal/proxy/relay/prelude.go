@@ -21,10 +21,10 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && (s.needsRights() || s.w.loginDenials > 0)
 	if b.reuse.BeginTransaction(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
-		b.reuse.ReviewPlans(s.class.db.analyzer.Version(), &b.checks.Checks)
+		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)
 	}
 	discards := b.reuse.Admit(s.needing(), &b.checks.Checks, stmts, bind)
-	if s.w.givenAll && !s.class.db.analyzer.Builtin() { // nothing of the proxy's may run later
+	if s.w.givenAll && !s.class.db.Analyzer().Builtin() { // nothing of the proxy's may run later
 		discards = true
 		b.reuse.PlanFor(&s.user)
 	}

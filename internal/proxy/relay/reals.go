@@ -25,7 +25,7 @@ func isReal(name string) bool {
 // mayBeReal is false for a custom setting, which is text.
 func (s *Session) mayBeReal(name string) bool {
 	if strings.Contains(name, ".") {
-		return s.class.db.analyzer.OfModule(name)
+		return s.class.db.Analyzer().OfModule(name)
 	}
 	return isReal(name)
 }

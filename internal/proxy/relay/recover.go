@@ -152,7 +152,7 @@ func (s *Session) mayHaveWrittenUnmarked() bool {
 		return w.flags&effects.Writes != 0
 	}
 	return slices.ContainsFunc(w.relied, func(on relied) bool {
-		return runsCode(on.query) && (on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, w.firstJudged))
+		return runsCode(on.query) && (on.query.DependsOn(db.Changing()) || db.Analyzer().ChangedSince(on.query, w.firstJudged))
 	})
 }
 

@@ -13,7 +13,7 @@ const asksLost = "select lastval() as lost"
 // knows has texts parsed beforehand, since a seed must not depend on the real clock.
 func (c simpleClient) knows(texts ...string) {
 	for _, text := range texts {
-		c.s.class.db.analyzer.Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
+		c.s.class.db.Analyzer().Analyze([]byte(text), effects.Lexing{Encoding: "UTF8"})
 	}
 }
 

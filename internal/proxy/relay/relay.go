@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/forecast"
@@ -71,7 +72,7 @@ type World interface {
 	DialVoter(to *Voter, v control.View, node string)
 	// Reach tells whether a node's host answers a connection to its server, within about half a second.
 	Reach(node control.Node, done func(reached bool))
-	Catalogs
+	catalog.Agent
 	// Analyze gives nil if the analysis has panicked.
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
 	// Compute runs work on another thread. It has not finished if it has panicked.
@@ -231,6 +232,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		claimant:  rand.Text()[:13], tokens: newTokens(),
 	}
 	r.feed = feed.New(agents{r}, log)
+	r.catalogs = catalog.New(world, catalogKeeper{r}, &r.frontier, log)
 	r.applyQuotas()
 	return r
 }
@@ -271,7 +273,7 @@ func (r *Relay) enterEpoch() {
 	r.visibleInNewEpoch()
 	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
 	r.feed.Drop()
-	r.forgetGenerations()
+	r.catalogs.ForgetGenerations()
 	r.changeOver()
 	r.seals.NewEpoch()
 	r.replays.NewEpoch()
@@ -290,7 +292,7 @@ func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
 func (r *Relay) holding(db *database) bool { return r.view.Draining || r.isPaused(db) }
 
 func (r *Relay) isPaused(db *database) bool {
-	return len(r.paused) > 0 && (r.paused[""] || r.paused[db.name])
+	return len(r.paused) > 0 && (r.paused[""] || r.paused[db.Name()])
 }
 
 // openGate lets everyone who waits for a primary look again.
@@ -360,7 +362,8 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	r.stopWastedReads()
 	r.tendPools()
 	r.warmSuccessor()
-	r.tendCatalogs()
+	r.catalogs.Tend()
+	r.wakeRejudging()
 	r.liftIdleTimeouts()
 	r.refreshClasses()
 	r.expire()

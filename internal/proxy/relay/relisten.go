@@ -12,7 +12,7 @@ import (
 // noteGap follows the loss of the hub's backend.
 func (h *hub) noteGap(b *Backend) {
 	r := h.r
-	if h.session.pin == 0 && !h.InGap() || h.key.db.analyzer.Builtin() {
+	if h.session.pin == 0 && !h.InGap() || h.key.db.Analyzer().Builtin() {
 		return
 	}
 	h.Lose(listen.Loss{Backend: b.id, Life: &b.life, ExposedAt: r.frontier.ExposedAt, Key: r.cfg.AuthorKey, Due: r.now + r.holdLimit(), Greeted: h.session.greeted})

@@ -15,7 +15,7 @@ var sqlLoadTime = session.Own(probe.LoadTime)
 // askLoadTime follows a client's Parse, which the rest of the input follows.
 func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 	db, stmts := s.class.db, st.Query.Statements
-	if st.Alias == "" || db.analyzer.Builtin() || len(stmts) != 1 || !effects.TakesSnapshot(&stmts[0]) || stmts[0].Flags&effects.OwnTransaction != 0 {
+	if st.Alias == "" || db.Analyzer().Builtin() || len(stmts) != 1 || !effects.TakesSnapshot(&stmts[0]) || stmts[0].Flags&effects.OwnTransaction != 0 {
 		return
 	}
 	if !s.w.HasBlock() && !outline.SyncsOrRuns(name, rest) {
@@ -39,7 +39,7 @@ func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
 // those if it has had a reload that the proxy has yet to hear of.
 func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	b, db := s.backend, s.class.db
-	if !b.reuse.RunsOthersPlans(&s.user) || bind != nil && len(bind) == 0 || s.w.query == nil || db.analyzer.Builtin() {
+	if !b.reuse.RunsOthersPlans(&s.user) || bind != nil && len(bind) == 0 || s.w.query == nil || db.Analyzer().Builtin() {
 		return
 	}
 	run, due := s.codeRuns.Due(b.id.Node, s.w.query.ShapeID, stmts)
@@ -47,7 +47,7 @@ func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 		return
 	}
 	discard := db.reloads.Discard(b.id.Node, b.firstLogin)
-	if !db.analyzer.RunsDo() {
+	if !db.Analyzer().RunsDo() {
 		discard = sqlDiscardPlans
 	}
 	s.runAheadOf(stmts, func(role exchange.Role) {

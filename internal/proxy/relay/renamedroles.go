@@ -10,7 +10,7 @@ var errRoleRenamed = failure.StateLost(replay.SessionSettings, "a role that it h
 
 // endRenamedRoles follows a change of the catalog. A session's role goes to the next backend by its name, which may now be another's.
 func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
-	former := db.analyzer.RolesRenamedSince(before)
+	former := db.Analyzer().RolesRenamedSince(before)
 	if former == nil {
 		return
 	}

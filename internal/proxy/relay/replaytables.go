@@ -20,7 +20,7 @@ func (s *Session) firstRun() (queries []*effects.Query) {
 		}
 	}
 	for _, on := range w.relied {
-		if s.class.db.analyzer.ChangedSince(on.query, on.version) {
+		if s.class.db.Analyzer().ChangedSince(on.query, on.version) {
 			return nil
 		}
 		queries = append(queries, on.query)
@@ -56,8 +56,8 @@ func (r *Relay) keepForReplays(tables *control.ReplayTables) {
 
 // avoidsReplays reports whether the attempt, with these statements, keeps off the tables of all the fleet's replays.
 func (s *Session) avoidsReplays(stmts []effects.Statement) bool {
-	kept, named := s.r.replays.Kept(s.class.db.name)
-	if !named || !s.keepsToRows() || effects.AnyOf(stmts, effects.BeyondRows) || !s.class.db.whole {
+	kept, named := s.r.replays.Kept(s.class.db.Name())
+	if !named || !s.keepsToRows() || effects.AnyOf(stmts, effects.BeyondRows) || !s.class.db.Whole() {
 		return false
 	}
 	return !slices.ContainsFunc(s.w.relied, func(on relied) bool { return on.query.DependsOn(&kept) || !on.query.StaysWithinTables() })

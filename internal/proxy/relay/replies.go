@@ -123,7 +123,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.TimeLimited:
 		w.timed = true
 	case exchange.ChangedNames:
-		w.schema.gotNames(row.Value())
+		w.schema.GotNames(row.Value())
 	case exchange.CursorScrolls:
 		w.holdings.cursor.gotScrolls(&row)
 	case exchange.RewrittenRows:

@@ -110,7 +110,7 @@ func (s *Session) passedOver(yield func(name string) bool) {
 		value, has := s.settings.Get(c.Name)
 		first, hasFirst := s.startup.Get(c.Name)
 		own := has && value != session.Blank && (!hasFirst || value != first) || d.Has(session.Assigned, c.Name)
-		if own && !session.Identity(c.Name) && !s.class.db.analyzer.Builtin() && !yield(c.Name) {
+		if own && !session.Identity(c.Name) && !s.class.db.Analyzer().Builtin() && !yield(c.Name) {
 			return
 		}
 	}
@@ -119,7 +119,7 @@ func (s *Session) passedOver(yield func(name string) bool) {
 // notePassedOver follows RESET ALL, and has those read back.
 func (s *Session) notePassedOver() {
 	for name := range s.passedOver {
-		if s.w.delta.Add(session.Assigned, name); !s.class.db.analyzer.Inert(name) {
+		if s.w.delta.Add(session.Assigned, name); !s.class.db.Analyzer().Inert(name) {
 			s.w.delta.Add(session.ByCode, name) // for its source
 		}
 	}

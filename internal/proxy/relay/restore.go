@@ -50,13 +50,13 @@ func (s *Session) setAgain(name, value string, local bool) {
 	if s.logsInWith(name, value) {
 		return // the backend has gone back to it
 	}
-	if w.snapshotTaken || !w.HasBlock() && w.Script.Active() && !w.Script.Unfinished() || s.class.db.analyzer.Builtin() {
+	if w.snapshotTaken || !w.HasBlock() && w.Script.Active() && !w.Script.Unfinished() || s.class.db.Analyzer().Builtin() {
 		s.set(name, &value, local, exchange.Support)
 		return
 	}
 	command, exact := setCommand(name, value, local)
 	mayWait := !w.queried && !s.mayStartOver() && (w.HasBlock() || w.snapshot)
-	switch secret := outline.IsCustom(name) && !s.class.db.analyzer.OfModule(name); {
+	switch secret := outline.IsCustom(name) && !s.class.db.Analyzer().OfModule(name); {
 	case exact && !outline.IsCustom(name):
 		s.run(s.r.control(command), exchange.Support)
 	case mayWait && secret && w.HasBlock():

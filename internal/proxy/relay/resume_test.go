@@ -61,7 +61,7 @@ func (c *keptClient) inherit(meanwhile ...func(*Inherited)) simpleClient {
 	testkit.Must(t, err)
 	saved, err := source.Read(c.slot.Cell())
 	testkit.Must(t, err)
-	analyzer := old.class.db.analyzer
+	analyzer := old.class.db.Analyzer()
 	in, farewell, _ := Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity}, nil })
 	b := old.backend
 	if old.close(); b != nil {
@@ -210,12 +210,12 @@ func TestASuccessorThatSplitsAQueryOtherwiseNeitherSkipsNorRepeats(t *testing.T)
 		w := newSimulation(t, 1, 2)
 		c := w.newClient().keep()
 		db := c.s.class.db
-		db.analyzer = analyzer(18)
+		db.StandIn(analyzer(18))
 		w.relay.Pause("")
 		c.s.Receive(simpleQuery(test.text))
 		w.want("before the crash", c.answer(), noAnswer)
 		c.checkpoint()
-		db.analyzer = analyzer(test.successor)
+		db.StandIn(analyzer(test.successor))
 		for range test.kills {
 			c.inherit()
 			c.checkpoint()

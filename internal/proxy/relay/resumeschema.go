@@ -7,12 +7,12 @@ import (
 )
 
 func (db *database) mayHaveChanged(on relied) bool {
-	return !db.changing.Empty() && on.query.DependsOn(&db.changing) || db.analyzer.ChangedSince(on.query, on.version)
+	return !db.Changing().Empty() && on.query.DependsOn(db.Changing()) || db.Analyzer().ChangedSince(on.query, on.version)
 }
 
 func (s *Session) noteSchemaDebts(o *takeover.End) {
 	w, d := s.w, &o.Debts
-	d.Changed, d.SetBack = w.flags&effects.Schema != 0 || w.schema.publishing, w.draws.OwesSetval(w.flags) || w.schema.publishing
+	d.Changed, d.SetBack = w.flags&effects.Schema != 0 || w.schema.Publishing(), w.draws.OwesSetval(w.flags) || w.schema.Publishing()
 	if o.DoomIfCommitted != errLostToDefinition {
 		return
 	}
@@ -31,14 +31,7 @@ func (s *Session) noteSchemaDebts(o *takeover.End) {
 
 // announceInherited stands for publishedSchema and publishedSetval. The dead worker may not have known yet what had changed.
 func (s *Session) announceInherited(d *takeover.SchemaDebts, done func()) {
-	r := s.r
-	change := control.SchemaChange{Database: s.class.db.name, Changes: effects.Changes{All: d.Changed}, Over: true, Setval: d.SetBack && s.class.hasOIDs()}
-	r.world.Announce(change, func(err error) {
-		if r.now = r.world.Now(); err != nil {
-			r.log.Warn("cannot announce a schema change", "error", err)
-		}
-		done()
-	})
+	s.class.db.Publish(control.SchemaChange{Changes: effects.Changes{All: d.Changed}, Setval: d.SetBack && s.class.hasOIDs()}, done)
 }
 
 // paySchemaDebts is for a transaction that has committed. done is not called if the session has stopped waiting.
@@ -46,7 +39,7 @@ func (s *Session) paySchemaDebts(h *takeover.Heir, waiting waiter, done func()) 
 	r, d, db := s.r, &h.Debts, s.class.db
 	u := unjudged{viewpoint: viewpoint{lexing: s.told.Lexing}} // where it had steered its search path is not known
 	if d.Met {
-		u.look = db.refreshes.Request(effects.Changes{}, d.Names...)
+		u.look = db.Refreshes().Request(effects.Changes{}, d.Names...)
 		for _, text := range d.Texts {
 			u.relied = append(u.relied, relied{text: []byte(text), query: new(effects.Query)}) // so that all it does is news
 		}
@@ -56,7 +49,7 @@ func (s *Session) paySchemaDebts(h *takeover.Heir, waiting waiter, done func()) 
 	step = func() {
 		switch {
 		case !waiting.valid():
-		case d.Met && !r.catalogCurrent(db, u.look):
+		case d.Met && !db.Current(u.look):
 			r.afterLoss = append(r.afterLoss, step)
 		case analysed < len(u.relied):
 			analysed++

@@ -25,7 +25,7 @@ func (w *work) inspects() bool { return !w.own.has(deniedInspection) }
 
 // listsSettings reports whether to read pg_settings. Before the commit, a refusal would fail the transaction.
 func (s *Session) listsSettings(role exchange.Role) bool {
-	return s.w.inspects() && (role == exchange.Epilogue || s.class.db.analyzer.ListsSettings())
+	return s.w.inspects() && (role == exchange.Epilogue || s.class.db.Analyzer().ListsSettings())
 }
 
 // A session may have made a setting with the rights of a role that it had taken. Another backend gets it under such a role too.

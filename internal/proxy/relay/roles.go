@@ -47,7 +47,7 @@ func (s *Session) roleOID(setting, name string) string {
 
 // isOtherRole reports whether a setting's value names a role, other than the login's.
 func (s *Session) isOtherRole(setting, value string) bool {
-	return session.Identity(setting) && session.Valued(value) && value != "none" && value != s.class.User && !s.class.db.analyzer.Builtin()
+	return session.Identity(setting) && session.Valued(value) && value != "none" && value != s.class.User && !s.class.db.Analyzer().Builtin()
 }
 
 // noteRole takes an OID as the server sends it, or none. held says that the session's backend keeps that role.
@@ -66,7 +66,7 @@ func (s *Session) noteRole(setting, name string, oid []byte, held bool) {
 func (s *Session) readRoles(role exchange.Role) {
 	w := s.w
 	changed := w.delta.Has(session.Assigned, "role") || role == exchange.Epilogue && w.doubts.unnamed != noSettings
-	if changed && !s.class.db.analyzer.Builtin() {
+	if changed && !s.class.db.Analyzer().Builtin() {
 		s.run(sqlRoles, role).reads = exchange.RoleOIDs
 	}
 }

@@ -34,10 +34,10 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.unmarked })
 		db := c.s.class.db
-		c.s.w.relied[0].query = db.analyzer.Analyze([]byte("select f()"), effects.Lexing{})
-		db.changing = effects.Changes{All: true}
+		c.s.w.relied[0].query = db.Analyzer().Analyze([]byte("select f()"), effects.Lexing{})
+		*db.Changing() = effects.Changes{All: true}
 		c.checkpoint()
-		db.changing = effects.Changes{}
+		*db.Changing() = effects.Changes{}
 		c.inherit()
 		w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	}
@@ -55,7 +55,8 @@ func TestASuccessorDoesNotRepeatWhatTurnsOutToActOutside(t *testing.T) {
 		c.checkpoint()
 		redefined, err := effects.NewAnalyzer(effects.BuildCatalog(nil, nil, []effects.Function{{Name: "f", Flags: usersCode | effects.Outside}}))
 		testkit.Must(t, err)
-		c.s.class.db.analyzer, w.servers = redefined, nil
+		c.s.class.db.StandIn(redefined)
+		w.servers = nil
 		c.inherit()
 		w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	}

@@ -40,7 +40,7 @@ type schemaChecks struct {
 func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
 	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || effects.IsBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
-	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.analyzer.Builtin() ||
+	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.Analyzer().Builtin() ||
 		w.flags&effects.Opaque != 0 || s.pin == session.Unnamed { // those keep the backend
 		return
 	}
@@ -51,7 +51,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
 		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
-		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.analyzer.Untriggered() // see sendCheck
+		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.Analyzer().Untriggered() // see sendCheck
 		w.owesDomains = true
 		w.draws.NeedsCheck(st, w.read)
 	}
@@ -73,7 +73,7 @@ func (s *Session) putsOffCheck() bool {
 	}
 	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
 	if w.HasBlock() && !w.recovered && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
-		s.class.db.watched.secret != "" && !withoutTrigger && !s.differsInSettings() {
+		s.class.db.Watched() && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck
 	}
 	return w.own.has(putOffCheck)
@@ -119,7 +119,7 @@ func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[
 	if b.checks.Send(fails); fails {
 		signed, ofDomains = sqlFailingSignedSchemaCheck, sqlFailingDomainCheck
 	}
-	if sign := s.class.db.analyzer.UnheardSign(); sign != "" && !w.HasBlock() {
+	if sign := s.class.db.Analyzer().UnheardSign(); sign != "" && !w.HasBlock() {
 		st, args = signed, append(args, []byte(sign))
 	} else if !w.HasBlock() || role != exchange.Support || s.differsInSettings() {
 		if domains := b.domainsToCheck(); domains != nil {
@@ -132,7 +132,7 @@ func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[
 
 // domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
 func (b *Backend) domainsToCheck() [][]byte {
-	analyzer, onlyReads := b.class.db.analyzer, true
+	analyzer, onlyReads := b.class.db.Analyzer(), true
 	var domains []effects.Domain
 	for _, s := range b.users {
 		if s.w != nil && s.w.owesDomains {
@@ -189,19 +189,16 @@ func (s *Session) mayFailByCheck() bool {
 	w, db, checks := s.w, s.class.db, &s.backend.checks
 	able := w.lone && !w.unstacked && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
 		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
-	return (w.seat.limited() || able && s.differsInSettings()) && checks.heard == db.news() && checks.Settled() && s.vouched() && s.leavesNothing()
+	return (w.seat.limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
 }
 
 func (s *Session) awaitsFailingCheck() bool {
 	return s.w.check != 0 && s.backend != nil && s.backend.checks.Fails(s.w.check)
 }
 
-// news changes whenever the proxy learns of something that will set its backends' checks off.
-func (db *database) news() uint64 { return db.refreshes.Invalidations() + db.changes }
-
 // arm uses up a new backend's first check, which is always true, so that the refresh is over before a statement needs it.
 func (b *Backend) arm() {
-	if db := b.class.db; db.loaded && !db.analyzer.Builtin() {
+	if db := b.class.db; db.Loaded() && !db.Analyzer().Builtin() {
 		b.checks.Send(false)
 		b.link.Write(firstCheck)
 		*b.queue.Push() = expect{sent: wire.Query, role: exchange.Optional, reads: exchange.SchemaChecked}
@@ -232,14 +229,14 @@ func (b *Backend) gotCheck(msg []byte) {
 		b.invalidate(0)
 	}
 	b.checks.left = false
-	if needed, _ := b.checks.Needed(); !b.replica && !db.refreshes.CoverAll(needed) {
+	if needed, _ := b.checks.Needed(); !b.replica && !db.Refreshes().CoverAll(needed) {
 		// The refresh need not wait for a commit to end, or for a new backend to be confirmed.
-		if len(b.users) == 0 && db.refreshes.Next() <= needed {
-			db.refreshes.Request(effects.Changes{})
+		if len(b.users) == 0 && db.Refreshes().Next() <= needed {
+			db.Refreshes().Request(effects.Changes{})
 		} else if len(b.users) > 0 && b.users[0].w != nil {
 			b.users[0].needRefresh(needed)
 		}
-		b.r.advance(db)
+		db.Advance()
 	}
 	for i := 0; i < len(b.users); i++ {
 		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.flight.Pending() == 0 { // a pinned session may be idle
@@ -264,7 +261,7 @@ func (b *Backend) checkFailed(ran bool) {
 // invalidate follows a check that has found an invalidation, or check n if that is taken to have.
 func (b *Backend) invalidate(n schemawatch.Check) {
 	b.r.counters.Invalidations++
-	if b.checks.Invalidate(n, b.class.db.refreshes.Next()); b.replica {
+	if b.checks.Invalidate(n, b.class.db.Refreshes().Next()); b.replica {
 		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+slowestFrontier)
 	}
 	if b.checks.left {

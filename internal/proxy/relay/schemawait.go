@@ -16,7 +16,7 @@ func (s *Session) vouched() bool {
 	db := s.class.db
 	needed, known := s.backend.checks.Needed()
 	return known && !slices.ContainsFunc(s.w.relied, func(on relied) bool {
-		return !db.refreshes.Cover(on.query, needed) || db.needsWholePass(on.query, needed) || db.analyzer.ChangedSince(on.query, on.version)
+		return !db.Refreshes().Cover(on.query, needed) || db.NeedsWholePass(on.query, needed) || db.Analyzer().ChangedSince(on.query, on.version)
 	})
 }
 
@@ -34,12 +34,12 @@ func (s *Session) refreshForCheck() bool {
 		return true
 	}
 	if !answered && w.unchecked == 0 {
-		w.unchecked = db.refreshes.Next()
+		w.unchecked = db.Refreshes().Next()
 	}
 	if !answered && w.plansLate() && !b.checks.Invalidated(w.check) {
 		b.invalidate(w.check) // the worst is assumed
 	}
-	if b.checks.WorthWaiting(&r.frontier, r.visibility.visible, db.refreshes.Next(), r.now) {
+	if b.checks.WorthWaiting(&r.frontier, r.visibility.visible, db.Refreshes().Next(), r.now) {
 		waiting := s.park(forTask)
 		r.visibility.waiters, r.rejudging = append(r.visibility.waiters, waiting), append(r.rejudging, waiting)
 		return false
@@ -53,17 +53,12 @@ func (s *Session) refreshForCheck() bool {
 func (s *Session) needRefresh(earliest schemawatch.Refresh) {
 	db := s.class.db
 	for _, on := range s.w.relied {
-		needed := db.refreshes.Needed(on.query, earliest)
-		if needed == 0 && db.needsWholePass(on.query, earliest) {
-			needed = db.refreshes.Request(effects.Changes{All: true})
+		needed := db.Refreshes().Needed(on.query, earliest)
+		if needed == 0 && db.NeedsWholePass(on.query, earliest) {
+			needed = db.Refreshes().Request(effects.Changes{All: true})
 		}
 		s.w.refreshAfter = max(s.w.refreshAfter, needed)
 	}
-}
-
-// needsWholePass reports whether q may have met a change that nobody has announced, and that a look at its names does not find.
-func (db *database) needsWholePass(q *effects.Query, earliest schemawatch.Refresh) bool {
-	return db.analyzer.Untriggered() && !db.refreshes.CoverAll(earliest) && q.ComputesNames()
 }
 
 // mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come. The
@@ -74,16 +69,16 @@ func (s *Session) mayPassPart() bool {
 		return true
 	}
 	if w.unchecked == 0 {
-		w.unchecked = db.refreshes.Next()
+		w.unchecked = db.Refreshes().Next()
 	}
-	if s.needRefresh(w.unchecked); !r.catalogCurrent(db, w.refreshAfter) {
+	if s.needRefresh(w.unchecked); !db.Current(w.refreshAfter) {
 		s.backend.pause()
 		r.refreshing, w.partSince = append(r.refreshing, s.backend), cmp.Or(w.partSince, r.now)
 		return false
 	}
 	w.partSince = 0
 	for _, on := range w.relied {
-		if !on.fresh || !db.analyzer.ChangedSince(on.query, on.version) {
+		if !on.fresh || !db.Analyzer().ChangedSince(on.query, on.version) {
 			continue
 		}
 		switch q := s.quick(on.text); {
@@ -104,7 +99,7 @@ func (s *Session) mayPassPart() bool {
 func (s *Session) holdsEnoughUnjudged() bool {
 	r, w := s.r, s.w
 	return w != nil && w.out.Len() >= holdBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
-		!r.catalogCurrent(s.class.db, w.refreshAfter)
+		!s.class.db.Current(w.refreshAfter)
 }
 
 // noteEnd follows a ReadyForQuery. It takes down what would be lost while the session waits to be judged, and others run.
@@ -124,9 +119,9 @@ func (s *Session) skipsCheck() bool {
 	w := s.w
 	over := w.check != 0 && w.flight.Pending() == 0 && w.flight.Draining() && !w.flight.Open()
 	if over && w.unchecked == 0 {
-		w.unchecked = s.class.db.refreshes.Next()
+		w.unchecked = s.class.db.Refreshes().Next()
 		s.needRefresh(w.unchecked)
-		s.r.advance(s.class.db)
+		s.class.db.Advance()
 	}
 	return over
 }

@@ -27,7 +27,7 @@ func (s *Session) scrub() {
 	for _, st := range sqlScrub {
 		s.run(st, exchange.Prelude)
 	}
-	if b.reuse.Scrub(s.class.db.analyzer) {
+	if b.reuse.Scrub(s.class.db.Analyzer()) {
 		s.run(sqlDeallocateAll, exchange.Prelude)
 		clear(b.statements)
 	}
@@ -84,8 +84,8 @@ func (s *Session) dropTemporaries() {
 func (s *Session) loadModules(functions []uint32, role exchange.Role) {
 	b, db := s.backend, s.class.db
 	for _, oid := range functions {
-		s.run(s.r.control([]byte(probe.Load(oid, db.analyzer.RunsDo()))), role).reads = exchange.ModuleLoaded
-		if b.changesSeen() >= db.changes { // or a standby may yet lack the function
+		s.run(s.r.control([]byte(probe.Load(oid, db.Analyzer().RunsDo()))), role).reads = exchange.ModuleLoaded
+		if b.changesSeen() >= db.Changes() { // or a standby may yet lack the function
 			b.reuse.Loads(oid)
 		}
 	}

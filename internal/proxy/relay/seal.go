@@ -17,7 +17,7 @@ import (
 func (s *Session) noteDraws(st *effects.Statement) {
 	w := s.w
 	if st.Flags&effects.SetsSequence != 0 {
-		s.r.seals.Setval(&w.draws, s.class.Database, !s.class.db.analyzer.Builtin())
+		s.r.seals.Setval(&w.draws, s.class.Database, !s.class.db.Analyzer().Builtin())
 	}
 	c := seal.Circumstances{Unseen: s.unseen(st), MayDefer: st.IsSet && w.mayDefer(), OpensCursor: mayOpenCursor(st), Quiet: w.owesNoReply()}
 	for _, p := range w.portals.fetchedBy(st) {
@@ -57,7 +57,7 @@ func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 		s.fail(failure.NotReplayed(replay.SequenceBehind))
 		return
 	}
-	r.seals.Read(&w.draws, read, db.changes, r.usable(db) && r.serving(), r.now, r.world)
+	r.seals.Read(&w.draws, read, db.Changes(), db.Usable() && r.serving(), r.now, r.world)
 }
 
 // unsealed reports whether a failover could issue again a value that the attempt has drawn, and then hastens the round that prevents it.
@@ -74,7 +74,7 @@ func (s *Session) unsealed(shown bool) bool {
 func (s *Session) awaitsSeal() bool {
 	s.w.assumeLateDraw() // an error may have cost it the check
 	if s.w.draws.TellsSetval(s.w.flags) {
-		s.r.announceSetval(s.class.db, func() {})
+		s.class.db.Publish(control.SchemaChange{Setval: true}, func() {})
 	}
 	if !s.unsealed(s.w.draws.MayShow()) {
 		return false
@@ -112,15 +112,6 @@ func mayQuoteValue(code []byte) bool {
 	return !worthRetrying(code) && class != "08" && class != "42" && class != "57"
 }
 
-func (r *Relay) announceSetval(db *database, done func()) {
-	r.world.Announce(control.SchemaChange{Database: db.name, Over: true, Setval: true}, func(err error) {
-		if r.now = r.world.Now(); err != nil {
-			r.log.Warn("cannot announce a setval", "error", err)
-		}
-		done()
-	})
-}
-
 // publishedSetval reports whether every proxy has given up its reservations. If not, acknowledge runs again when they have.
 func (s *Session) publishedSetval() bool {
 	w := s.w
@@ -130,11 +121,12 @@ func (s *Session) publishedSetval() bool {
 	var waiting waiter
 	failed := w.commit.Failed() // a rollback must not wait for a primary that is gone
 	if !failed {
-		waiting, w.schema.publishing = s.park(forTask), true
+		waiting = s.park(forTask)
+		w.schema.AwaitFleet()
 	}
-	s.r.announceSetval(s.class.db, func() {
+	s.class.db.Publish(control.SchemaChange{Setval: true}, func() {
 		if !failed && waiting.valid() {
-			w.schema.publishing = false
+			w.schema.FleetKnows()
 			s.acknowledge()
 		}
 	})

@@ -9,7 +9,7 @@ import (
 
 // signNotifications comes before each statement that may notify, since a savepoint can undo it. The server drops repeats.
 func (s *Session) signNotifications(stmts []effects.Statement) {
-	if s.class.db.analyzer.Builtin() {
+	if s.class.db.Analyzer().Builtin() {
 		return
 	}
 	w := s.w

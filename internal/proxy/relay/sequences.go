@@ -101,7 +101,7 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	}
 	text, doubted := s.sequencesFor(stmts)
 	w.own |= lentSequences
-	if s.set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.analyzer.RunsDo() {
+	if s.set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.Analyzer().RunsDo() {
 		s.set(probe.DoubtedSetting, &doubted, true, exchange.Support)
 		s.run(sqlSettleDoubted, exchange.Support)
 	}
@@ -121,7 +121,7 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 			changed = s.sequences.Affected(changed, seal.AnySequence)
 		}
 	}
-	if oid := s.sequences.Last(); oid != 0 && !s.class.db.analyzer.HasSequence(oid) {
+	if oid := s.sequences.Last(); oid != 0 && !s.class.db.Analyzer().HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
 	if w.opaque || s.pin == session.Unnamed {
@@ -212,7 +212,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 			names = append(names, strconv.FormatUint(uint64(binary.BigEndian.Uint32(value)), 10))
 		}
 		for _, name := range names {
-			named := s.class.db.analyzer.Drawing(name, s.told.Lexing)
+			named := s.class.db.Analyzer().Drawing(name, s.told.Lexing)
 			s.noteDrawnBy(&named)
 		}
 	}
@@ -241,7 +241,7 @@ func (s *Session) reachedBy(st *effects.Statement) []uint32 {
 	if !st.Namesakes || s.w.delta.Touches(outline.IsPath) || setsPath(st) {
 		return st.Sequences
 	}
-	a, path, written := s.class.db.analyzer, s.searchPath(), effects.Qualifiers(s.w.running(), s.told.Lexing)
+	a, path, written := s.class.db.Analyzer(), s.searchPath(), effects.Qualifiers(s.w.running(), s.told.Lexing)
 	likely := func(schema string) bool { return s.leadsTo(path, schema) || written[schema] }
 	drawn := a.Reachable(st.Sequences, likely)
 	if path == "" && len(drawn) < len(st.Sequences) {
@@ -337,7 +337,7 @@ func (s *Session) missedSequence(oid uint32, code []byte) {
 		(w.flags&effects.Holds != 0 || w.flags&effects.SetsSequence != 0 && s.sequences.MayBeLast(w.delta.Advanced))
 	if kept, differs := w.values.Left(oid); differs {
 		w.delta.Capture(oid, kept)
-	} else if string(code) == failure.CodeInternal && oid != session.Lastval && !s.class.db.analyzer.HasSequence(oid) {
+	} else if string(code) == failure.CodeInternal && oid != session.Lastval && !s.class.db.Analyzer().HasSequence(oid) {
 		w.delta.Capture(oid, session.Dropped) // or each later migration would ask for it again
 	} else if string(code) != failure.CodeNotRunnable || unsure {
 		w.delta.Capture(oid, session.Lost)

@@ -34,7 +34,7 @@ type eagerSettings struct {
 }
 
 func (s *Session) eagerSettings() *eagerSettings {
-	if a := s.class.db.analyzer; s.eager.analyzer != a {
+	if a := s.class.db.Analyzer(); s.eager.analyzer != a {
 		idle := s.idleTimeout()
 		eager := s.settings.Only(func(name string) bool {
 			if name == control.IdleSessionTimeout {
@@ -141,7 +141,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 // wanted calls want for each of the session's settings that the statements can
 // read, or can change without replacing. It stops and returns true if that is all of them.
 func (s *Session) wanted(stmts []effects.Statement, bind []byte, want func(name string)) (all bool) {
-	stored, computed := s.class.db.analyzer.StoredReads()
+	stored, computed := s.class.db.Analyzer().StoredReads()
 	for i := range stmts {
 		st := &stmts[i]
 		if st.IsLock && st.Flags&effects.Schema == 0 {

@@ -13,7 +13,7 @@ import (
 
 // checkShadowed refuses statements that would make a name mean either.
 func (s *Session) checkShadowed(stmts []effects.Statement) step {
-	w, a, moved := s.w, s.class.db.analyzer, false
+	w, a, moved := s.w, s.class.db.Analyzer(), false
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Traits&effects.MakesSystemName != 0 && ((st.Flags|w.flags)&effects.Acquires != 0 || s.pin&session.TemporaryObjects != 0 || s.leadsTo(s.searchPath(), "pg_temp")) {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/route"
+	"holdfast/internal/shared/control"
 )
 
 func (c simpleClient) prepare(text string) string {
@@ -66,13 +67,15 @@ func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {
 		silent.Ticket()
 		silent.Sent(0)
 	}
-	db.changes++
-	db.replicas.Follow(db.state(), &silent)
+	for _, changedAt := range []uint64{2, 1} { // and a later fetch finds no more
+		db.Take(db.Analyzer(), control.Catalog{ChangedAt: changedAt, Whole: true})
+	}
+	db.FollowReplicas(&silent)
 	w.want("it is replaced after a change", replaced(), true)
 	w.want("and again, since the replica may have lacked that", replaced(), true)
-	db.replicas.ForgetPosition()
+	w.relay.catalogs.ForgetGenerations()
 	for range 3 {
-		w.relay.tendCatalogs()
+		w.relay.catalogs.Tend()
 		replaced()
 	}
 	w.want("it is replaced once the change is everywhere", replaced(), false)

@@ -15,7 +15,7 @@ import (
 func (s *Session) runScript() {
 	w := s.w
 	c := &w.Script
-	if a := s.class.db.analyzer; c.NeedsAnalysis(a) && !c.Analyzed(a, s.analyze(c.Text())) {
+	if a := s.class.db.Analyzer(); c.NeedsAnalysis(a) && !c.Analyzed(a, s.analyze(c.Text())) {
 		return
 	}
 	switch {

@@ -27,7 +27,7 @@ func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	clients[0].s.class.db.analyzer = postgres // the built-in database has no checks
+	clients[0].s.class.db.StandIn(postgres) // the built-in database has no checks
 	for range 50 {
 		clients[0].call() // until it is known to be short
 	}

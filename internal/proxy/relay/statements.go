@@ -44,9 +44,9 @@ func mayNameInConstant(st *session.Statement) bool {
 // changesSeen counts the changes to the catalog that the backend's server is sure to have.
 func (b *Backend) changesSeen() uint64 {
 	if b.replica {
-		return b.class.db.replicas.Have.Changes
+		return b.class.db.OnReplicas().Changes
 	}
-	return b.class.db.changes
+	return b.class.db.Changes()
 }
 
 func (b *Backend) doubtStatements() {
@@ -68,13 +68,13 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	}
 	st := &session.Statement{
 		Text: text, Types: types, Source: source,
-		Parsed: s.reported(), Query: q, Analyzer: s.class.db.analyzer,
+		Parsed: s.reported(), Query: q, Analyzer: s.class.db.Analyzer(),
 	}
 	s.reviseLater(st)
 	if !named {
 		return st
 	}
-	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.changes
+	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.Changes()
 	context := st.Parsed.ParseHash + s.eagerSettings().context
 	if s.w.delta.Touches(outline.AffectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
 		s.readsClockWhenParsed(st) {
@@ -272,7 +272,7 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	if st.Shape == 0 && s.backend.unnamed == st {
 		return "", true // until it is described, the one under its alias may have other columns
 	}
-	if !s.ensureOwnPlan(st, bind) && st.Shape != 0 && st.Checked != s.class.db.changes {
+	if !s.ensureOwnPlan(st, bind) && st.Shape != 0 && st.Checked != s.class.db.Changes() {
 		// The client's own backend would refuse to change the result type under it.
 		// Until the description comes, nobody else may rely on this one either.
 		if w.checking = st; st.Alias != "" {
@@ -330,7 +330,7 @@ func (s *Session) described(e *expect, types, description []byte) {
 		s.backend.lose(nil)
 		return
 	}
-	st.Checked = s.class.db.changes
+	st.Checked = s.class.db.Changes()
 }
 
 // describedToNobody is described for a session that has left. The statement stays,

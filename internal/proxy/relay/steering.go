@@ -76,7 +76,7 @@ func (s *Session) sight() string {
 	if hash := db.config.Values()["search_path"]; !known && hash == defaultPathHash {
 		login, known = defaultPath, true
 	} else if !known {
-		login, known = db.analyzer.ServerPath(hash)
+		login, known = db.Analyzer().ServerPath(hash)
 	}
 	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, s.class.logins.latest.Renamed, login, s.searchPath(), w.spelt}
 	otherRole := slices.ContainsFunc(identity[:], s.settings.Has)
@@ -116,11 +116,11 @@ func (s *Session) mayFollowUser(login string) bool {
 }
 
 // analyzer returns the database's, as the session's next statement finds its objects.
-func (s *Session) analyzer() *effects.Analyzer { return s.class.db.analyzer.Along(s.sight()) }
+func (s *Session) analyzer() *effects.Analyzer { return s.class.db.Analyzer().Along(s.sight()) }
 
 // quick is Quick for the session's next statement, and costs nothing more unless the text is crowded.
 func (s *Session) quick(text []byte) *effects.Query {
-	q := s.class.db.analyzer.Quick(text, s.told.Lexing)
+	q := s.class.db.Analyzer().Quick(text, s.told.Lexing)
 	if q != nil && q.Crowded {
 		return s.analyzer().Quick(text, s.told.Lexing)
 	}
@@ -134,5 +134,5 @@ func (s *Session) steeredFrom(q *effects.Query) bool { return q.Narrowed() && !q
 func (s *Session) stillHolds(st *session.Statement) bool {
 	const cheap = 16 << 10
 	s.noteParameterTypes(st.Types)
-	return st.Analyzer == s.class.db.analyzer && !s.steeredFrom(st.Query) && (!st.Query.Crowded || len(st.Written()) > cheap || s.quick(st.Written()) == st.Query)
+	return st.Analyzer == s.class.db.Analyzer() && !s.steeredFrom(st.Query) && (!st.Query.Crowded || len(st.Written()) > cheap || s.quick(st.Written()) == st.Query)
 }

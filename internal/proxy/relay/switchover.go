@@ -17,7 +17,7 @@ func (r *Relay) drain() bool {
 	}
 	idleSince, heardAll := r.switchover.Idle(r.now), true
 	for _, b := range r.backends {
-		if len(b.users) == 1 && b.users[0].hub != nil && !b.class.db.analyzer.Builtin() {
+		if len(b.users) == 1 && b.users[0].hub != nil && !b.class.db.Analyzer().Builtin() {
 			heardAll = heardAll && b.life.HeardAll(idleSince)
 			b.ping() // again and again, since other proxies may still commit
 		}

@@ -165,7 +165,7 @@ func (s *Session) followCounters(stmts []effects.Statement) {
 	if (needs|hidden)&(effects.ResetsUse|effects.Flushes|effects.ClearsCounters) != 0 {
 		s.w.tallying = tallying{}
 	}
-	if needs&effects.ResetsUse != 0 && !s.class.db.analyzer.Builtin() && !s.wantsPrimaryStatistics() {
+	if needs&effects.ResetsUse != 0 && !s.class.db.Analyzer().Builtin() && !s.wantsPrimaryStatistics() {
 		s.run(sqlResets, exchange.Support).reads = exchange.CountersReset
 		s.caughtUp()
 	}

@@ -49,7 +49,7 @@ type textBaseline struct {
 // sendAhead comes before statements that may run hidden text, or with none before the deferred triggers.
 // If they only may meet a trigger or a view that no catalog has, lasting spares each of them the questions.
 func (t *textWatch) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
-	w, b, a := s.w, s.backend, s.class.db.analyzer
+	w, b, a := s.w, s.backend, s.class.db.Analyzer()
 	if s.pin == session.Unnamed || w.opaque || effects.AnyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
 		return
 	}
@@ -88,7 +88,7 @@ func (t *textWatch) noteRun(st *effects.Statement, hidden bool) {
 func (t *textWatch) ask(s *Session, role exchange.Role, ending bool) bool {
 	switch w := s.w; {
 	case !t.owed && (!ending || !t.lasting), s.pin == session.Unnamed, w.opaque:
-	case !t.offered, w.flags&effects.Opaque != 0, !s.class.db.analyzer.ListsSettings():
+	case !t.offered, w.flags&effects.Opaque != 0, !s.class.db.Analyzer().ListsSettings():
 		w.opaque = true
 	default:
 		s.run(sqlModules, role).reads = exchange.ModulesAfterText
@@ -125,7 +125,7 @@ func (t *textWatch) restored(s *Session) bool {
 
 // read takes a row that answers any of that.
 func (t *textWatch) read(s *Session, answer exchange.Reading, row *wire.Reader) {
-	w, base, a := s.w, &s.backend.baseline, s.class.db.analyzer
+	w, base, a := s.w, &s.backend.baseline, s.class.db.Analyzer()
 	switch answer {
 	case exchange.SeedSown:
 		t.sown = true

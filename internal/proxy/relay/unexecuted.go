@@ -22,7 +22,7 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 	if body := s.executes(st); body != nil {
 		st, bind = &body[0], nil
 	}
-	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.analyzer.Builtin() || outline.ExecutesNext(portal.String(), rest) {
+	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.Analyzer().Builtin() || outline.ExecutesNext(portal.String(), rest) {
 		return
 	}
 	for _, set := range st.Sets {
@@ -48,7 +48,7 @@ func changesSettings(st *effects.Statement) bool {
 // typesKeepSettings refuses a statement whose parameter has a type that its analysis does not know of,
 // and whose check may change a setting. If it returns false, the session is waiting or the request has failed.
 func (s *Session) typesKeepSettings(st *session.Statement, stmts []effects.Statement) bool {
-	text := s.class.db.analyzer.UseOfTypes(st.Types[min(2, len(st.Types)):])
+	text := s.class.db.Analyzer().UseOfTypes(st.Types[min(2, len(st.Types)):])
 	if text == nil || len(stmts) != 1 {
 		return true
 	}

@@ -75,7 +75,7 @@ func (s *Session) isUnknown(name string) bool {
 		return true
 	}
 	return slices.Contains(s.unknown, name) ||
-		s.mayHaveComputed(name) && !s.settings.Has(name) && s.pin != session.Unnamed && !s.w.opaque && !s.class.db.analyzer.OfModule(name) && !s.class.hasDefault(name)
+		s.mayHaveComputed(name) && !s.settings.Has(name) && s.pin != session.Unnamed && !s.w.opaque && !s.class.db.Analyzer().OfModule(name) && !s.class.hasDefault(name)
 }
 
 func (c *class) hasDefault(name string) bool {
@@ -90,7 +90,7 @@ func (s *Session) mayBeFirst(name string) bool {
 
 // hasStrictReader reports whether anything is known to read a setting so that it can tell NULL from empty.
 func (s *Session) hasStrictReader(name string) bool {
-	_, stored := slices.BinarySearch(s.class.db.analyzer.StoredGets(), name)
+	_, stored := slices.BinarySearch(s.class.db.Analyzer().StoredGets(), name)
 	return stored || slices.Contains(s.r.readUnset, name)
 }
 
@@ -161,7 +161,7 @@ func (s *Session) mayMark(name string, stmts []effects.Statement) bool {
 			!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Covers(name) || get.Param != 0 })
 	}
 	w := s.w
-	return (w.inBlock() || !w.Script.Active()) && !effects.IsBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.analyzer.Inert(name) &&
+	return (w.inBlock() || !w.Script.Active()) && !effects.IsBare(&stmts[0]) && effects.IsASCII(name) && s.class.db.Analyzer().Inert(name) &&
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 			body := s.executes(&st)
 			return st.Kind != effects.Plain && body == nil || !blind(st) || body != nil && !blind(body[0])

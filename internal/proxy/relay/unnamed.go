@@ -61,7 +61,7 @@ func (t *unnamedTriggers) accountsFor(name string, s *Session) bool {
 // getsOf returns a statement's reads of settings, with those of such objects if it may meet one.
 func (t *unnamedTriggers) getsOf(st *effects.Statement, w *work) []effects.Setting {
 	gets := slices.Clip(st.Gets)
-	if t.attached != noSettings && t.reads != nil && st.Flags&effects.Defines != effects.Defines && (st.Unseen || w.query != nil && w.query.DependsOn(&w.schema.changes)) {
+	if t.attached != noSettings && t.reads != nil && st.Flags&effects.Defines != effects.Defines && (st.Unseen || w.query != nil && w.schema.Affects(w.query)) {
 		for _, name := range t.reads {
 			gets = append(gets, effects.Setting{Name: name, Lenient: true})
 		}
@@ -103,7 +103,7 @@ func mayAskFor(name string) bool {
 
 // noteUnnamed follows a statement that is being executed.
 func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
-	k, t, a, reach := &s.w.doubts, &s.backend.triggers, s.class.db.analyzer, noSettings
+	k, t, a, reach := &s.w.doubts, &s.backend.triggers, s.class.db.Analyzer(), noSettings
 	if a.Builtin() {
 		return
 	}
@@ -161,7 +161,7 @@ func (s *Session) noteAttached() {
 	if t.attached == noSettings {
 		t.reads = nil
 	}
-	_, more := s.class.db.analyzer.StoredSets()
+	_, more := s.class.db.Analyzer().StoredSets()
 	if t.attached = max(t.attached, speltSettings); s.noteSpelt(text) || more {
 		t.attached = anySettings
 	}
@@ -190,7 +190,7 @@ func (s *Session) noteUncataloguedCode(st *effects.Statement) {
 func (s *Session) mayBeChangedToo(name string) bool {
 	k := &s.w.doubts
 	return k.unnamed == anySettings || s.backend.triggers.attached != noSettings &&
-		(s.class.db.analyzer.SpellsChange(name) || k.spelt.Has(name) && s.w.delta.Masked(name))
+		(s.class.db.Analyzer().SpellsChange(name) || k.spelt.Has(name) && s.w.delta.Masked(name))
 }
 
 // longestSpelt is how much of a text is searched for the names of settings.
@@ -219,14 +219,14 @@ func (s *Session) readUnnamed(role exchange.Role) {
 	if w.doubts.unnamed == noSettings || s.pin == session.Unnamed || !s.listsSettings(role) {
 		return
 	}
-	read, _ := db.analyzer.StoredReads()
-	changed, _ := db.analyzer.StoredSets()
+	read, _ := db.Analyzer().StoredReads()
+	changed, _ := db.Analyzer().StoredSets()
 	names, _ := s.askedNames()
 	for name := range s.settings.All() {
 		names = append(names, name)
 	}
 	names = slices.DeleteFunc(outline.SortedUnion(slices.AppendSeq(names, maps.Keys(db.readNames)), append(changed, read...)), func(name string) bool {
-		return !mayAskFor(name) || db.analyzer.OfModule(name)
+		return !mayAskFor(name) || db.Analyzer().OfModule(name)
 	})
 	list := strings.Join(names, " ")
 	s.backend.triggers.asking = names

@@ -90,7 +90,7 @@ func (s *Session) resetTo(settings session.Settings) {
 func (s *Session) lacks(name string) bool {
 	d := &s.w.delta
 	return !s.class.hasDefault(name) && !s.settings.Has(name) && !s.mayHaveComputed(name) && (d.Fate(name) == session.Skipped || !d.HasMade(name) && !d.Has(session.Lent|session.Changed, name)) &&
-		!s.class.db.analyzer.OfModule(name)
+		!s.class.db.Analyzer().OfModule(name)
 }
 
 // reads reports whether a statement may read a setting so that it can tell NULL from empty.
@@ -148,7 +148,7 @@ func (s *Session) mayMisread(stmts []effects.Statement, bind []byte) (names []st
 	if w.foreseen || onlySets || endsAtOnce || !w.Script.Active() && len(bind) == 0 {
 		return nil
 	}
-	names = append(s.lacking(s.class.db.analyzer.StoredGets()), s.lacking(s.r.readUnset)...)
+	names = append(s.lacking(s.class.db.Analyzer().StoredGets()), s.lacking(s.r.readUnset)...)
 	names, w.foreseen = s.withoutOwn(names, stmts, bind)
 	return names
 }

@@ -126,7 +126,7 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 
 func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
-	scope := effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()}
+	scope := effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}
 	if st.Query != nil && st.Query.Narrowed() {
 		scope.Sight = s.sight()
 	}
@@ -221,11 +221,11 @@ func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, 
 	lacked := func(oid uint32) bool {
 		return s.sequences.Has(oid) && s.sequences.Away(oid) && !slices.Contains(w.delta.Advanced, oid)
 	}
-	if !s.class.db.analyzer.DefaultsToCurrval(w.query, lacked) {
+	if !s.class.db.Analyzer().DefaultsToCurrval(w.query, lacked) {
 		return nil
 	}
 	text := written()
-	scope, copied := effects.Scope{Analyzer: s.class.db.analyzer, Lexing: lexing, Path: s.knownPath()}, 0
+	scope, copied := effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}, 0
 	for i, span := range sqltext.Split(text, lexing, nil) {
 		if i >= len(stmts) || setsPath(&stmts[i]) {
 			break

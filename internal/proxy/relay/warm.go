@@ -23,20 +23,20 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 		return
 	}
 	key := shape.Tables() + uint64(s.eagerSettings().schemas)<<8 + session.HashPair("verb", q.Shape[:min(1, len(q.Shape))])
-	c.samples.Count(key, c.db.analyzer.Version(), func() *warm.Sample {
+	c.samples.Count(key, c.db.Analyzer().Version(), func() *warm.Sample {
 		if st == nil {
 			st, values = &session.Statement{Text: s.w.Script.Text(), Types: []byte{0, 0}}, make([]byte, 6)
 		}
 		// The standby will have only the session's settings.
-		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.analyzer.Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(outline.AffectsParsing) {
+		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.Analyzer().Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(outline.AffectsParsing) {
 			return nil
 		}
-		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), identity[:], c.db.analyzer.Version())
+		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), identity[:], c.db.Analyzer().Version())
 	})
 }
 
 func (b *Backend) nextSample() *warm.Sample {
-	return b.warmth.Next(&b.class.samples, b.class.db.analyzer.Version())
+	return b.warmth.Next(&b.class.samples, b.class.db.Analyzer().Version())
 }
 
 // warmSuccessor sends some samples to the idle backend that lacks the most used.
@@ -51,7 +51,7 @@ func (r *Relay) warmSuccessor() {
 	var neediest *Backend
 	for _, pb := range r.sched.Spares() {
 		b := backendOf(pb)
-		if db := b.class.db; b.reuse.Private() || r.holding(db) || b.changesSeen() < db.changes || len(db.coming.Names)+len(db.changing.Names) > 0 {
+		if db := b.class.db; b.reuse.Private() || r.holding(db) || b.changesSeen() < db.Changes() || len(db.Coming().Names)+len(db.Changing().Names) > 0 {
 			continue
 		}
 		if p := b.nextSample(); p != nil && (neediest == nil || p.UsedMoreThan(neediest.nextSample())) {

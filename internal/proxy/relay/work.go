@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/forecast"
@@ -123,7 +124,7 @@ type attempt struct {
 	reads blockReads
 	judgement
 	steering
-	schema       schemaChange
+	schema       catalog.Change
 	made         made
 	displacement displacement
 	tenure       tenure.Tenure
