@@ -2,13 +2,14 @@
 
 Steps: a lone UPDATE and a block's first wait for a row. The worker is stopped until the keeper replaces it.
 Then the same, but their backends are terminated on the server as soon as the worker has stopped.
+All of that runs under the login rules of production, and under those of holdfast up, which admit direct clients.
 Expected: the first time both succeed, once each. The second time both fail.
 Before the fix: they got 40001 both times.
 Cause: a write was refused if its worker had been silent for 3 s. The agent is now asked about terminates in all of that time.
 Versions: 15 and 18
 """
 
-from lib import ask, background, case, failed, need, wait_for
+from lib import Cluster, ask, background, case, failed, need, wait_for
 
 
 def hang(db, terminate):
@@ -38,4 +39,11 @@ def steps(db):
     assert all(map(failed, answers)) and rows == [1, 1], f"the terminated writes got {answers}, and the rows are {rows}"
 
 
-case(steps, hba=[])
+def under_both_rules(db):
+    steps(db)
+    db.cleanup.close()
+    with Cluster() as open_to_all:
+        steps(open_to_all)
+
+
+case(under_both_rules, hba=[])
