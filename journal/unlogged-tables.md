@@ -8,7 +8,7 @@ The note is in the log with the rows, so it holds for any winner, for a handover
 
 | Option | Outcome |
 |---|---|
-| Copy the files to the successor | Not built. A checkpoint does not write unlogged pages, another standby may win, and GiST's pages have a counter that recovery resets |
+| Copy the files to the successor | At first not built, and now the last resort of a stop; see below. A checkpoint does not write unlogged pages, another standby may win, and GiST's pages have a counter that recovery resets |
 | Keep the rows in a logged table, and insert them again | Not built. It runs users' constraints and input functions as a superuser |
 | `SET LOGGED` while traffic flows | Not built. A publication of all tables would take their rows, on which a subscriber stops, and an `UPDATE` of one with no key would fail |
 | `SET LOGGED` while traffic is held | Chosen |
@@ -47,9 +47,30 @@ A dump carries it too, to other OIDs, so each entry also has the name. The role'
 **Indexes.** A rewrite builds invalid indexes too, and fails as their first build did. For that transaction they get the predicate `false`.
 Hiding them by `indislive` was dropped on reading: one that is ready would keep entries for rows that have moved. Before 17 a table with an expression or partial index is rewritten under its owner's search path.
 
-**What a stop could not keep.** It now commits the first 256 MB, and then tries for up to 2 GB more within 40 s, which the chart's 90 s allow. `holdfast up` used to kill an agent after 5 s, rewrite or not.
-Keeping the files was tried by hand on 18, with 20,000 rows, a GiST index and a prepared insert. After a clean stop, a start as a standby and a promotion, the table was empty.
-With hard links taken before, put back during a second clean stop, it had all 20,001. But the counter of unlogged LSNs had gone from 0/3EA to 0/3E8, below an index page's 0/3E9, by which GiST detects concurrent splits.
-So that needs a new index, a second start as a primary outside any election, and a proof that no other node has served between. It is not built, and a table under a prepared lock or beyond the limit [is still lost](../docs/known-issues.md), with exit status 1.
+**What a stop could not make logged** was lost: a table under a prepared lock, one that cannot be rewritten, and whatever passed a second attempt at 2 GB within 40 s. `holdfast up` used to kill an agent after 5 s, rewrite or not.
+Keeping the files was first tried by hand on 18, with 20,000 rows, a GiST index and a prepared insert. With hard links taken after a clean stop, and put back during a second one, it had all 20,001.
+But the counter of unlogged LSNs had gone from 0/3EA to 0/3E8, below an index page's 0/3E9, by which GiST detects concurrent splits.
+That seemed to need a new index, a second start as a primary outside any election, and a proof that no other node has served between. All three guesses were wrong.
 
-**Limits.** A writer of such a table whose commit waits for standbys that are gone keeps its lock even when terminated. That table is then lost, with exit status 1.
+**Rule for the files.** They belong to one point of the log, the primary's shutdown checkpoint. Whichever node is promoted at exactly that point gets them, and nobody else ever does.
+An epoch opens with a commit on a quorum, so a node that has missed a primary cannot be promoted there. The position is the whole proof. The second attempt at a rewrite is deleted.
+
+| Need | How | Turned down |
+|---|---|---|
+| Pages that only the buffers have | A fast shutdown, which also sends its checkpoint to the standbys | `CHECKPOINT` skips them. A copy from a running server could name transactions that the successor's log lacks |
+| To outlast a standby's start | Hard links in a directory of each database, so on the tablespace's file system. Its prefix `pgsql_tmp` keeps it out of backups | A copy, which needs the room twice |
+| To come back unseen | `recovery_end_command`, which runs after `ResetUnloggedRelations` and before recovery ends for sessions. A failure ends the server. Every promotion now starts one shell | A second start. Setting the command by a reload, which the startup process may read too late |
+| GiST | Each page gets the LSN 1 and no NSN, as after a build, and a new checksum | `REINDEX`, which the prepared lock bars as well |
+| Another winner | It sees that its log ends with a shutdown checkpoint, and fetches the files from the last primary's agent before its promotion. After a crash it reads 200 bytes and asks nobody | Pushing them, since the winner is not known. Announcing them, since the standbys may be down |
+
+**What failed.** The first version kept the files only for the same node, if most agents had stopped. A cluster of one passed. Three nodes lost the rows on 15 and 18, although the primary had stopped last with the longest log.
+An election lets its favourite fetch log and draw level, so no node can count on winning again. That led to the copy, which also covers a stop of the primary alone. With a table of 1.1 GB in memory, that stop took 5.8 s until the successor served, in one run on two busy cores.
+
+A stop of all agents at once then hung: the log's gate held the agent's own commit for standbys that had gone, and a clean shutdown waits for every session.
+The gate now lets a terminated session's commit go once the server is stopping and no session is left that could read it. A cancelled one and a subscription's worker stay held, since they would tell their peers, and the shutdown then fails after a minute.
+
+`SET LOGGED` still goes first, since rows in the log outlast any failure that follows. A switchover is still refused, because it can be, and the copy has no bound on its pause.
+
+**Limits.** The old agent must live until the copy ends. The successor needs the room, the checkpoint, and a server that was started with the command, which one of ea48181 was not.
+A shutdown that takes so long that the standbys depose the primary leaves them without the checkpoint. The old agent then exits with 1.
+If it has exited already, as after a stop of all, only the next primary's log tells of a copy that failed.

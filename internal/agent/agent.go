@@ -61,6 +61,7 @@ type Agent struct {
 	testing   atomic.Bool // the disk
 	turn      turn
 	published published
+	shelves   shelfState
 
 	handedOver atomic.Uint64 // the last epoch that a switchover has ended
 }
@@ -175,6 +176,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		return cause
 	}
 	unarchived := a.archiveLog(life, archivePatience, true)
+	unshelved := a.shelveAtEnd(life)
 	stopping, cancel := context.WithTimeout(life, stopPatience)
 	defer cancel()
 	if quitter, ok := a.engine.(engine.Quitter); ok {
@@ -187,7 +189,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	if errors.Is(cause, store.ErrNewerFormat) {
 		return cause
 	}
-	return errors.Join(unarchived, err)
+	return errors.Join(unarchived, unshelved, err)
 }
 
 // archiveLog comes before a primary is stopped for good, since no other may follow it.

@@ -50,6 +50,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	mux := http.NewServeMux()
 	mux.Handle(control.PathPrefix, a.control)
 	mux.HandleFunc(messagesPath, a.receiveMessages)
+	a.serveShelves(mux)
 	handle(mux, holdingPath, func(context.Context, request) (store.Holding, error) {
 		if a.embedded == nil {
 			return store.Holding{Record: a.store.Remember(cluster.Record{}), Absent: true}, nil

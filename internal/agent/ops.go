@@ -78,6 +78,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		if isHeir {
 			heir.Inherit(op.Overrides)
 		}
+		a.fetchShelves(ctx)
 		a.control.HoldWorkers()
 		a.control.AwaitPlaces(ctx)
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)

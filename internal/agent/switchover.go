@@ -127,6 +127,9 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		if err == nil {
 			err = keep.unlogged.load(ctx, successor)
 		}
+		if errors.Is(err, errShelved) {
+			return cluster.Failover{}, err
+		}
 		if errors.Is(err, errNoCommit) || errors.Is(err, pgservices.ErrUnloggedData) {
 			return unchanged(err)
 		}

@@ -16,9 +16,6 @@ import (
 // How long the traffic is held to make unlogged tables logged: by a switchover, which can be refused, and by a stop.
 const rewritePatience, lastRewritePatience = 5 * time.Second, 20 * time.Second
 
-// A stop then tries for those beyond pgservices.MostUnlogged, if they might be done before a supervisor kills it.
-const restPatience, mostOfRest = 40 * time.Second, 2 << 30
-
 var (
 	errAlone       = errors.New("most agents have stopped")
 	errUndelivered = errors.New("the rows of the unlogged tables have not reached the standbys, so a failover empties them")
@@ -71,7 +68,10 @@ func (c *unloggedCargo) load(ctx context.Context, successor string) error {
 	if c == nil {
 		return nil
 	}
-	if err := c.makeLogged(ctx, false); err != nil || !c.loaded {
+	if err := c.makeLogged(ctx, false); c.left != nil {
+		c.ship(context.WithoutCancel(ctx))
+		return errShelved
+	} else if err != nil || !c.loaded {
 		return err
 	}
 	if c.anyway && c.deliver(context.WithoutCancel(ctx)) != nil {
@@ -121,23 +121,16 @@ func (c *unloggedCargo) noteBurst(on bool) {
 	c.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.NoteBurst(now, on) })
 }
 
-func (c *unloggedCargo) makeLogged(whole context.Context, busy bool) (err error) {
+func (c *unloggedCargo) makeLogged(ctx context.Context, busy bool) (err error) {
 	patience := rewritePatience
 	if c.anyway {
 		patience = lastRewritePatience
 	}
-	ctx, cancel := context.WithTimeout(whole, patience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began, carriage := time.Now(), c.carriage(busy)
 	c.noteBurst(carriage.Databases() != nil)
 	c.loaded, err = c.db.CarryUnlogged(ctx, carriage)
-	if carriage.Room = min(c.db.server.RoomToRewrite(), mostOfRest); c.anyway && errors.Is(err, pgservices.ErrNoRoom) {
-		rest, cancel := context.WithTimeout(whole, restPatience)
-		defer cancel()
-		var more bool
-		more, err = c.db.CarryUnlogged(rest, carriage) // it finds all that the first has left
-		c.loaded = c.loaded || more
-	}
 	if c.loaded && err == nil {
 		c.log.Info("made the unlogged tables logged until the next primary serves", "took", time.Since(began).Round(time.Millisecond))
 	}
@@ -169,8 +162,12 @@ func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) {
 	if c == nil {
 		return
 	}
-	if c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil {
-		c.drainAndLog(ctx, hasTurn)
+	// After a shipment this node may be elected again.
+	for try := 0; c.shelves.atEnd.Load() == nil && c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil; try++ {
+		if c.drainAndLog(ctx, hasTurn || try > 0); c.left == nil || try == shelfTries {
+			break
+		}
+		c.ship(ctx)
 	}
 	if c.had && c.hasFailedSince(c.term) {
 		c.left = errors.Join(c.left, errFailedMeanwhile)

@@ -137,7 +137,8 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 	}
 	p := process{w.pid, g.symbols}
 	if position, waits := awaitedPosition(title); waits {
-		return holdCommit(p, position)
+		hold, err := holdCommit(p, position)
+		return untilShutdown(p, title, hold), err
 	}
 	if bytes.Contains(title, []byte(" walsender ")) {
 		if hold, err := g.senders.holdStart(p); hold != nil || err != nil {

@@ -21,6 +21,9 @@ const (
 	lastRecord  = "XactLastRecEnd"        // XLogRecPtr
 	mySlot      = "MyReplicationSlot"     // *ReplicationSlot
 	isExiting   = "proc_exit_inprogress"  // bool
+	isDying     = "ProcDiePending"        // sig_atomic_t
+	isWorker    = "IsBackgroundWorker"    // bool
+	myDatabase  = "MyDatabaseId"          // Oid
 
 	clientName   = "application_name"    // *char
 	standbyNames = "SyncRepStandbyNames" // *char
@@ -56,7 +59,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, isWorker, myDatabase} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

@@ -29,6 +29,10 @@ var checksumSeeds = [...]uint32{
 
 // intact reports whether a whole page has the checksum that belongs to it at that place in its relation.
 func intact(page []byte, number uint32) bool {
+	return binary.NativeEndian.Uint16(page[pageLSNSize:]) == checksum(page, number)
+}
+
+func checksum(page []byte, number uint32) uint16 {
 	const rowSize = 4 * len(checksumSeeds)
 	lanes := checksumSeeds
 	mix := func(row []byte) {
@@ -50,5 +54,5 @@ func intact(page []byte, number uint32) bool {
 	for _, lane := range lanes {
 		number ^= lane
 	}
-	return binary.NativeEndian.Uint16(page[pageLSNSize:]) == uint16(number%65535+1)
+	return uint16(number%65535 + 1)
 }

@@ -36,7 +36,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	defer s.failover.promoting.Store(false)
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := cmp.Or(s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
+	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
 		return nil, err
 	}
 	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file
@@ -48,6 +48,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.endRecovery(ctx, s.hush(role{quorum: &quorum, epoch: epoch})); err != nil {
 		return nil, err
 	}
+	s.spendShelves()
 	s.tendBar()
 	// The worker that copies failover slots has had until now to make another.
 	if err := cmp.Or(s.markStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {

@@ -66,6 +66,7 @@ type Server struct {
 	roleMu      sync.Mutex // orders the writes of role.conf
 	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
 	bar         alterBar
+	shelving    sync.Mutex // keeps a start from removing files that Shelve has yet to link
 
 	settled *cluster.Position // while the server is detached at that position
 	killed  killed
@@ -161,6 +162,7 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 	if found.Instance == "" {
 		if err = s.strayServer(); err == nil && hasData && s.ranOutside() {
 			found.HasData, err = s.takeBack(ctx)
+			err = errors.Join(err, s.abandonShelves()) // that server has used the same files
 		}
 		return found, err
 	}
@@ -236,6 +238,9 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	s.setRole(0, 0)
 	s.settled, s.closed = nil, false
 	if err := s.checkUnshared(); err != nil { // the last attempt may have found that
+		return err
+	}
+	if err := s.tidyShelves(); err != nil {
 		return err
 	}
 	bell, err := newDoorbell(ctx, s.holdReplay)

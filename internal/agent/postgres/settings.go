@@ -38,8 +38,8 @@ var fixed = map[string]string{
 	"recovery_target_name":     "",
 	"recovery_target_time":     "",
 	"recovery_target_xid":      "",
-	"restore_command":          "", // a detached standby must have no other source of log
-	"recovery_end_command":     "", // a promotion would wait for it
+	"restore_command":          "",              // a detached standby must have no other source of log
+	"recovery_end_command":     unshelveCommand, // a promotion would wait for any other
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",

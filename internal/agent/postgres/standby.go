@@ -186,7 +186,7 @@ const wakePatience = 10 * time.Millisecond
 
 // Follow implements engine.Engine.
 func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
-	if err := errors.Join(s.keepAdopted(), s.markOutlivedSlots()); err != nil {
+	if err := errors.Join(s.keepAdopted(), s.markOutlivedSlots(), s.abandonShelves()); err != nil {
 		return err
 	}
 	_ = s.dropTwinSlots(ctx, upstream.Name) // the quorum must not wait for that; doChores tries again, and reports

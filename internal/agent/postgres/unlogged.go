@@ -5,13 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 )
 
 // checkUnlogged refuses a database that would lose something when it starts as a standby,
@@ -53,18 +51,6 @@ func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
 		}
 	}
 	return oids
-}
-
-// RoomToRewrite is how many bytes of unlogged relations the disks can take again, beside their log and with as much to spare.
-func (s *Server) RoomToRewrite() int64 {
-	room := int64(math.MaxInt64)
-	for _, path := range append(UnloggedFiles(s.opts.DataDir), s.LogDir()) {
-		var disk syscall.Statfs_t
-		if syscall.Statfs(path, &disk) == nil { // or else it has been dropped
-			room = min(room, int64(disk.Bavail)*disk.Bsize/4)
-		}
-	}
-	return room
 }
 
 // isUsed is true of a table that has a page, and of a sequence that has moved. An index only follows its table.

@@ -117,8 +117,8 @@ func (s *Server) skipSettings() (settings []string) {
 	if s.skipMark(recoverySignal) == nil {
 		return nil
 	}
-	for name, value := range fixed {
-		if strings.HasPrefix(name, "recovery_") && value == "" {
+	for name := range fixed {
+		if strings.HasPrefix(name, "recovery_") && name != "recovery_target_timeline" {
 			settings = append(settings, name+"=")
 		}
 	}

@@ -59,9 +59,6 @@ func persistenceChange(relations string, logged bool) string {
 // ErrUnloggedData means that a handover would empty a relation, and that another attempt would too.
 var ErrUnloggedData = errors.New("unlogged tables or sequences cannot be kept")
 
-// ErrNoRoom is the ErrUnloggedData of relations that pass a Carriage's Room.
-var ErrNoRoom = fmt.Errorf("%w", ErrUnloggedData)
-
 // A Carriage makes unlogged relations logged for the end of an epoch.
 type Carriage struct {
 	// Databases lists those that may have any.
@@ -161,7 +158,7 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 	slices.SortStableFunc(all, func(a, b unloggedRelation) int { return cmp.Compare(a.rank(), b.rank()) })
 	chosen, partial := map[uint32][]unloggedRelation{}, map[uint32]bool{}
 	var left []string
-	kind, whole := ErrUnloggedData, room
+	whole := room
 	for _, r := range all {
 		switch cost := r.Size + relationCost; {
 		case !r.Prepared && cost <= room:
@@ -171,7 +168,6 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 			left, partial[r.database] = append(left, r.Name+", which a prepared transaction has locked"), true
 		default:
 			left, partial[r.database] = append(left, fmt.Sprintf("%s, with which they pass %d MB", r.Name, whole>>20)), true
-			kind = ErrNoRoom
 		}
 	}
 	for database := range partial {
@@ -185,7 +181,7 @@ func chooseUnlogged(all []unloggedRelation, room int64) (chosen map[uint32][]unl
 		}
 	}
 	if left != nil {
-		err = fmt.Errorf("%w: %s", kind, strings.Join(left, "; "))
+		err = fmt.Errorf("%w: %s", ErrUnloggedData, strings.Join(left, "; "))
 	}
 	return chosen, room, err
 }

@@ -1,0 +1,213 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"holdfast/internal/shared/cluster"
+)
+
+// A standby's start removes the files of unlogged relations, and its promotion makes empty ones. So a primary that has shut down
+// cleanly links them into a directory beside them, its shelf. They belong to one point of the log, the shutdown checkpoint,
+// and come back only in a promotion at that very point. See journal/unlogged-tables.md.
+
+const (
+	// shelfName is that of a directory in each database's, and of the shelfNote in the data directory. Backups pass over both.
+	shelfName = tempPrefix + ".holdfast.unlogged"
+
+	// unshelveCommand is a recovery_end_command, which runs after the empty files are made and before any session may open them.
+	// With that status the server ends, and so never serves a part of them.
+	unshelveCommand = "test ! -e " + shelfName + " || for d in base/*/" + shelfName + " pg_tblspc/*/PG_*/*/" + shelfName +
+		`; do test ! -d "$d" || find "$d" -type f -exec ln -f -t "$d/.." {} + || exit 126; done`
+
+	// shelvePatience ends a shutdown that hangs before a supervisor does.
+	shelvePatience = time.Minute
+
+	// oneCheckpoint is more than a checkpoint's record takes with a page's header, and less than two records.
+	oneCheckpoint = 200
+)
+
+// shelfNote exists only while the shelves are whole.
+type shelfNote struct {
+	Checkpoint cluster.Position
+}
+
+// endsAt reports whether a log has that checkpoint and nothing after it.
+func (n shelfNote) endsAt(end cluster.Position) bool {
+	return end.Epoch == n.Checkpoint.Epoch && end.LSN > n.Checkpoint.LSN && end.LSN <= n.Checkpoint.LSN+oneCheckpoint
+}
+
+// Shelve shuts a primary down, and keeps its unlogged relations for a promotion that follows with no other primary between.
+func (s *Server) Shelve(ctx context.Context) error {
+	s.shelving.Lock()
+	defer s.shelving.Unlock()
+	if !s.IsPrimary() {
+		return errors.New("the server has ended")
+	}
+	if err := s.process.Shutdown(ctx, syscall.SIGINT, shelvePatience); err != nil {
+		return err
+	}
+	defer s.noteStop()
+	control, err := s.controlData(ctx)
+	if err != nil {
+		return err
+	}
+	if state := control["Database cluster state"]; state != "shut down" {
+		return fmt.Errorf("a clean stop left the server %s", state)
+	}
+	at, err := cluster.ParseLSN(control["Latest checkpoint location"])
+	if err := errors.Join(err, s.clearShelves()); err != nil {
+		return err
+	}
+	if err := s.fillShelves(control); err != nil {
+		return err
+	}
+	text, _ := json.Marshal(shelfNote{cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}}) // it has only numbers
+	return s.sealShelves(text)
+}
+
+func (s *Server) fillShelves(control controlData) error {
+	pageSize, perFile := int(control.number("Database block size")), uint32(control.number("Blocks per segment of large relation"))
+	for _, first := range UnloggedFiles(s.opts.DataDir) {
+		for _, fork := range []string{"", "_fsm", "_vm"} {
+			for part, path := uint32(0), first+fork; exists(path); part, path = part+1, fmt.Sprintf("%s%s.%d", first, fork, part+1) {
+				place, err := s.placeOnShelf(path)
+				if err := errors.Join(err, resetGist(path, pageSize, part*perFile), os.Link(path, place)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// placeOnShelf takes the path of a relation's file.
+func (s *Server) placeOnShelf(path string) (place string, err error) {
+	shelf := filepath.Join(filepath.Dir(path), shelfName)
+	if !exists(shelf) {
+		err = errors.Join(os.Mkdir(shelf, s.tools.dirMode()), s.tools.own(shelf))
+	}
+	return filepath.Join(shelf, filepath.Base(path)), err
+}
+
+func (s *Server) sealShelves(note []byte) error {
+	for _, shelf := range s.shelves() {
+		if err := errors.Join(syncDir(shelf), syncDir(filepath.Dir(shelf))); err != nil {
+			return err
+		}
+	}
+	return s.tools.write(s.dataPath(shelfName), note)
+}
+
+func (s *Server) shelves() (dirs []string) {
+	for _, space := range append(s.tablespaces("*"), s.dataPath("base")) {
+		databases, _ := os.ReadDir(space) // the server reports a tablespace that is missing
+		for _, database := range databases {
+			if shelf := filepath.Join(space, database.Name(), shelfName); exists(shelf) {
+				dirs = append(dirs, shelf)
+			}
+		}
+	}
+	return dirs
+}
+
+// resetGist gives the pages of a GiST index the positions that they have after its build. Those of an unlogged one come from a counter
+// that recovery sets back, and a search or an insert that compared old ones with new ones would miss a split, or see one where none is.
+func resetGist(path string, pageSize int, number uint32) error {
+	const gistID, specialSize, specialOffset, buildLSN = 0xFF81, 16, 16, 1
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	page, unused, special := make([]byte, pageSize), make([]byte, pageSize), pageSize-specialSize
+	for at := int64(0); ; at, number = at+int64(pageSize), number+1 {
+		if _, err := file.ReadAt(page, at); errors.Is(err, io.EOF) {
+			return file.Sync()
+		} else if err != nil {
+			return err
+		} else if bytes.Equal(page, unused) {
+			continue
+		}
+		if int(binary.NativeEndian.Uint16(page[specialOffset:])) != special || binary.NativeEndian.Uint16(page[pageSize-2:]) != gistID {
+			return nil
+		}
+		summed := intact(page, number)
+		clear(page[special : special+pageLSNSize]) // of its last split
+		binary.NativeEndian.PutUint32(page, 0)
+		binary.NativeEndian.PutUint32(page[4:], buildLSN)
+		if summed {
+			binary.NativeEndian.PutUint16(page[pageLSNSize:], checksum(page, number))
+		}
+		if _, err := file.WriteAt(page, at); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) isShelved() bool { return exists(s.dataPath(shelfName)) }
+
+func (s *Server) hasShelvesFor(end cluster.Position) bool {
+	var note shelfNote
+	text, _ := os.ReadFile(s.dataPath(shelfName)) // there is seldom one
+	return json.Unmarshal(text, &note) == nil && note.endsAt(end)
+}
+
+// tidyShelves comes before a start, and removes those that were never finished.
+func (s *Server) tidyShelves() error {
+	s.shelving.Lock()
+	defer s.shelving.Unlock()
+	if s.isShelved() {
+		return nil
+	}
+	return s.clearShelves()
+}
+
+// checkShelves comes before a promotion.
+func (s *Server) checkShelves(end cluster.Position) error {
+	if s.hasShelvesFor(end) {
+		return nil
+	}
+	return s.abandonShelves()
+}
+
+// abandonShelves is for a node whose log goes on from where it had stopped.
+func (s *Server) abandonShelves() error {
+	if !s.isShelved() {
+		return nil
+	}
+	s.opts.Log.Info("the log has gone on, so the files of the unlogged tables that a stop had kept are out of date")
+	return s.clearShelves()
+}
+
+// spendShelves follows a promotion. What a failure leaves is of an older epoch, and so never comes back.
+func (s *Server) spendShelves() {
+	if !s.isShelved() {
+		return
+	}
+	if err := s.clearShelves(); err != nil {
+		s.opts.Log.Warn("cannot remove the links to the unlogged tables", "error", err)
+	}
+}
+
+// clearShelves removes the note first.
+func (s *Server) clearShelves() (err error) {
+	if s.isShelved() {
+		if err := errors.Join(os.Remove(s.dataPath(shelfName)), syncDir(s.opts.DataDir)); err != nil {
+			return err
+		}
+	}
+	for _, shelf := range s.shelves() {
+		err = errors.Join(err, os.RemoveAll(shelf))
+	}
+	return err
+}

@@ -1,0 +1,160 @@
+package postgres
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"holdfast/internal/shared/cluster"
+)
+
+// A standby that has the log up to the shutdown checkpoint has the same relations and transactions, so the shelves are as good there.
+
+// ErrNoShelves means that this node has kept no unlogged relations for that point of the log.
+var ErrNoShelves = errors.New("no unlogged tables are kept for that position")
+
+// LacksShelves is for a server that is about to be promoted. It gives the end of its log, and whether a primary may have kept shelves for that.
+func (s *Server) LacksShelves() (end cluster.Position, lacks bool) {
+	if s.settled == nil {
+		return end, false
+	}
+	end = *s.settled
+	return end, !s.hasShelvesFor(end) && endsWithShutdown(s.lastOfLog(end))
+}
+
+// lastOfLog is the last bytes of records, without the pages' headers.
+func (s *Server) lastOfLog(end cluster.Position) (tail []byte) {
+	const pageSize, pageHeader, segmentHeader = 8192, 24, 40
+	for at := uint64(end.LSN); len(tail) < oneCheckpoint && at > s.segmentSize; {
+		page := (at - 1) / pageSize * pageSize
+		from := page + pageHeader
+		if page%s.segmentSize == 0 {
+			from = page + segmentHeader
+		}
+		file, err := os.Open(filepath.Join(s.LogDir(), segmentName(end.Epoch, page, s.segmentSize)))
+		if err != nil {
+			return tail
+		}
+		part := make([]byte, at-min(at, max(from, at-oneCheckpoint)))
+		_, _ = file.ReadAt(part, int64((at-uint64(len(part)))%s.segmentSize)) // zeros are no record
+		file.Close()
+		tail, at = slices.Concat(part, tail), page
+	}
+	return tail
+}
+
+// endsWithShutdown looks for the header of a record that fills the rest, with no transaction and with zeros for its kind. A wrong yes costs a question.
+func endsWithShutdown(tail []byte) bool {
+	const headerSize, alignment, xid, kind = 24, 8, 4, 16
+	for ; len(tail) > headerSize; tail = tail[alignment:] {
+		if length := int(binary.NativeEndian.Uint32(tail)); (length+alignment-1)/alignment*alignment == len(tail) &&
+			binary.NativeEndian.Uint32(tail[xid:]) == 0 && binary.NativeEndian.Uint16(tail[kind:]) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// SendShelves writes them as a tar archive, which ends with the note. Each file has the name that it is to get in the data directory.
+func (s *Server) SendShelves(w io.Writer, end cluster.Position) error {
+	s.shelving.Lock()
+	whole, shelves := s.hasShelvesFor(end), s.shelves()
+	s.shelving.Unlock()
+	if !whole {
+		return ErrNoShelves
+	}
+	archive := tar.NewWriter(w)
+	for _, shelf := range shelves {
+		files, err := os.ReadDir(shelf)
+		if err != nil {
+			return err
+		}
+		dir, _ := filepath.Rel(s.opts.DataDir, filepath.Dir(shelf)) // it is below that
+		for _, file := range files {
+			if err := sendFile(archive, filepath.Join(shelf, file.Name()), filepath.Join(dir, file.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	// The note goes before any file does, so this fails if one was missed.
+	if err := sendFile(archive, s.dataPath(shelfName), shelfName); err != nil {
+		return err
+	}
+	return archive.Close()
+}
+
+func sendFile(archive *tar.Writer, path, name string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := archive.WriteHeader(&tar.Header{Name: name, Size: info.Size()}); err != nil {
+		return err
+	}
+	_, err = io.Copy(archive, file)
+	return err
+}
+
+// TakeShelves reads what SendShelves has written. It keeps all of that or nothing.
+func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, s.clearShelves())
+		}
+	}()
+	if command := ""; !s.isClosed() && s.ops.row(ctx, "select current_setting('recovery_end_command')", &command) == nil && command != unshelveCommand {
+		return errors.New("an older release has started this server")
+	}
+	if err := s.clearShelves(); err != nil {
+		return err
+	}
+	for archive := tar.NewReader(r); ; {
+		header, err := archive.Next()
+		if err != nil {
+			return err
+		}
+		if header.Name == shelfName {
+			note, err := io.ReadAll(archive)
+			if err != nil {
+				return err
+			}
+			return s.sealShelves(note)
+		}
+		if err := s.takeFile(header, archive); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
+	const spareRoom = 64 << 20
+	if parseRelationFile(header.Name).relation == "" {
+		return fmt.Errorf("%q is no relation's file", header.Name)
+	}
+	path, err := s.placeOnShelf(s.dataPath(header.Name))
+	if err != nil {
+		return err
+	}
+	var disk syscall.Statfs_t
+	if syscall.Statfs(filepath.Dir(path), &disk) == nil && int64(disk.Bavail)*disk.Bsize < header.Size+spareRoom {
+		return fmt.Errorf("%s: %w", header.Name, syscall.ENOSPC)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, s.tools.fileMode(path))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	return errors.Join(err, s.tools.own(path), file.Sync(), file.Close())
+}
