@@ -19,7 +19,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{rules, "min(d, limit/200)", "d", byServers + "timeouts"},
 		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
 		{delegate, "s.w.reads.delegate == nil || s.primaryShowsEnough()", "true", "./internal/proxy/relay/simulation TestABlockSeesOnThePrimary"},
-		{delegate, "s.floor, s.seen, s.reader;", "1, s.seen, s.reader;", bySimulation},
+		{"proxy/relay/proof/visible.go", "floor: s.floor,", "floor: 1,", bySimulation},
 		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
 		{delegate, "own.w == nil && !isWholeResult(d.reply) || ", "", byServers + "replies"},
 		{delegate, ", delegated: read.bind", "", byServers + "replies"},

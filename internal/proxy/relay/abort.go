@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -83,7 +84,7 @@ func (s *Session) rerun() {
 
 // rerunAlone is rerun on the primary, on a backend of its own.
 func (s *Session) rerunAlone() {
-	s.w.solo, s.w.unstacked = true, true
+	s.w.avoid.Note(placing.FailedBeside)
 	s.r.counters.Reruns++
 	s.rerun()
 }
@@ -130,7 +131,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	told := s.request.Word(e) // later requests get e itself, since they have committed nothing
 	if told.Code == failure.CodeOutcomeUnknown {
-		s.sawPrimary() // the client's next read may be to find out
+		s.seen.SawPrimary(&s.r.frontier) // the client's next read may be to find out
 	}
 	if e.Severity == wire.SeverityFatal && told != e {
 		s.doom.Seal(e)
@@ -212,7 +213,7 @@ func (s *Session) abandon() {
 	switch {
 	case s.pin != 0:
 		b.reuse.Taint()
-	case !started, w.seat.followed() && len(b.users) > 1:
+	case !started, w.seat.Followed() && len(b.users) > 1:
 	case w.read, w.onlyPrepared():
 		s.endSegment()
 	case w.flight.Pending() > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
@@ -33,7 +34,8 @@ type Backend struct {
 	ticket  route.Ticket // whose answer confirms it
 
 	cancelDial    func()
-	probes        probes
+	probes        proof.Probes
+	beforeProbe   []waiter // reads that ended before the next probe to be answered
 	checks        schemaChecks
 	notifications ring.Queue[heldNotification]
 	withheld      rounds.Withheld
@@ -420,7 +422,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 func (b *Backend) failed(msg []byte) {
 	e := *b.queue.Front()
 	s := e.s
-	if e.role != exchange.Client && e.role != exchange.Optional && (s == nil || s.w.seat.shared()) || e.role == exchange.Prelude {
+	if e.role != exchange.Client && e.role != exchange.Optional && (s == nil || s.w.seat.Shared()) || e.role == exchange.Prelude {
 		// What the server now skips, and what state it has, is in doubt for
 		// everyone on it.
 		if s != nil && e.role == exchange.Prelude {
@@ -476,7 +478,7 @@ func (b *Backend) forget(e *expect) {
 	case exchange.PortalClosed:
 		b.portalLeft = true
 	case exchange.ReplicaPosition:
-		b.probeFailed(e.oid)
+		b.probes.Failed(e.oid, &b.class.probePause, b.r.now)
 	case exchange.StatementClosed:
 		b.mayStillHave(e.name)
 	}
@@ -500,7 +502,7 @@ func (b *Backend) orphan(s *Session) {
 			continue
 		}
 		e.wasted = e.role != exchange.Optional && s.w.read // the replies to a prelude come only with the read's
-		if e.s = nil; e.role != exchange.Client && s.w.seat == leadsWrites {
+		if e.s = nil; e.role != exchange.Client && s.w.seat.LeadsWrites() {
 			e.role = exchange.Optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -83,9 +84,9 @@ func (s *Session) cancel() {
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
 		w.cancelOwed = w.clock.Began() // it may have committed, or the backend is still on its earlier statements
-	case w.seat.limited() && w.flight.Pending() > 0:
+	case w.seat.Limited() && w.flight.Pending() > 0:
 		w.cancelOwed = w.clock.Began() // it ends in a moment, or runs again
-	case w.seat.followed():
+	case w.seat.Followed():
 		w.cancelSent = w.clock.Began() // it is too late, unless the backend is lost
 	case w.joined > 0:
 		s.fail(failure.Canceled)
@@ -130,7 +131,7 @@ func (w *work) cancelled() bool {
 // stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
 func (s *Session) stoppedByCancel() bool {
 	w := s.w
-	if w.clock.Began() == 0 || w.cancelOwed != w.clock.Began() && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != alone) {
+	if w.clock.Began() == 0 || w.cancelOwed != w.clock.Began() && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != placing.Alone) {
 		return false
 	}
 	if s.caughtUp() {
@@ -156,7 +157,7 @@ func onlyCancelled(replies []byte) bool {
 // signal cancels the backend's statement, unless that is a commit.
 func (b *Backend) signal() {
 	b.cancels++
-	b.probes.cancelled = b.probes.sent
+	b.probes.Cancelled()
 	b.r.world.Cancel(b.id, func(err error) {
 		b.r.now = b.r.world.Now()
 		if b.cancels--; errors.Is(err, control.ErrNothingToCancel) {
@@ -221,7 +222,7 @@ func (s *Session) outlastsCancel() bool {
 	if w.read && !w.callsCode {
 		return w.clock.Began() != 0 && w.cancelSent == w.clock.Began()
 	}
-	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.read || w.seat == alone)
+	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.read || w.seat == placing.Alone)
 }
 
 // stopWastedReads cancels long reads whose result nobody will get, and what has outlasted its cancel.
@@ -232,7 +233,7 @@ func (r *Relay) stopWastedReads() {
 		if b.State != pool.Busy || b.queue.Len() == 0 || b.cancels > 0 || r.now-b.Progress < max(pool.Stall, b.Line.Patience()) {
 			continue
 		}
-		if s := b.queue.Front().s; s != nil && b.replica && b.probes.answered >= s.w.probe {
+		if s := b.queue.Front().s; s != nil && b.replica && b.probes.Reached(&s.w.proof) {
 			s.checkFresh() // no more evidence can come
 		}
 		if b.State == pool.Busy && b.queue.Len() > 0 && (b.queue.Front().wasted || b.queue.Front().s.outlastsCancel()) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
@@ -40,11 +41,11 @@ type class struct {
 
 	Identity
 	*pool.Class
-	db       *database
-	sessions int
-	emptyAt  time.Duration // when its last session left
-	failedAt time.Duration // when a login of a backend last did
-	probeAt  time.Duration // before then, its backends are sent no probe
+	db         *database
+	sessions   int
+	emptyAt    time.Duration // when its last session left
+	failedAt   time.Duration // when a login of a backend last did
+	probePause proof.Pause
 
 	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
 	askingForRoom   bool

@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -302,7 +303,7 @@ func (s *Session) finish() {
 			b.reuse.Soil(&s.user) // in case RESET ALL has left more than passedOver knows of
 		}
 	}
-	if w.seat == alone { // see noteEnd
+	if w.seat == placing.Alone { // see noteEnd
 		s.noteParameters()
 	}
 	if s.setPin(s.nextPin()); !w.replica {
@@ -362,7 +363,7 @@ func (s *Session) acknowledge() {
 	}
 	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {
-		if s.floor = r.frontier.LazyTicket(); !w.commit.Failed() && !s.listenerOnlyRead() {
+		if s.seen.SawPrimary(&r.frontier); !w.commit.Failed() && !s.listenerOnlyRead() {
 			s.request.TakeEffect()
 		}
 	}

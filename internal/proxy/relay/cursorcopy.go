@@ -277,7 +277,7 @@ func (s *Session) checkCursors(stmts []effects.Statement, bind []byte) step {
 	case !s.returnsCursors(stmts, bind, !w.started):
 	case w.read:
 		return step{kind: restartAsWrite}
-	case w.lone && !w.unstacked:
+	case w.lone && !w.avoid.Stacks():
 		return step{kind: restartUnstacked}
 	case !s.mayPin():
 		return waitUntil(forPin)

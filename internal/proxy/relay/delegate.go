@@ -54,7 +54,7 @@ func (s *Session) delegate(read singleRead) {
 	r.delegates.list = append(r.delegates.list, d)
 
 	own := d.session
-	if own.floor, own.seen, own.reader = s.floor, s.seen, s.reader; read.st != nil {
+	if own.seen = s.seen.Lend(); read.st != nil {
 		own.statements.Put(string(read.name), read.st)
 	}
 	own.activate()
@@ -75,7 +75,7 @@ func (d *delegate) giveUp() { d.failed, d.owner.r.delegates.news = true, true }
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.
 func (s *Session) leaveToOwner() {
-	if s.w.unstacked && s.w.recovered { // it has run, and failed or was too large
+	if s.w.avoid.Stacks() && s.w.recovered { // it has run, and failed or was too large
 		s.serves.ban()
 	}
 	s.serves.giveUp()
@@ -148,7 +148,7 @@ func (d *delegate) answer() bool {
 	if d.failed || !s.namesMeanTheSame() {
 		return false
 	}
-	s.seen, s.reader = d.session.seen, d.session.reader
+	s.seen.SawThrough(&d.session.seen)
 	s.r.counters.BlockReads++
 	w.values.Skip()
 	w.out.Add(d.reply[:len(d.reply)-len(readyAndIdle)])

@@ -50,7 +50,7 @@ func (s *Session) restOn(on effects.Dependency, tables []effects.TableChanges) {
 
 // surelySeen is a position up to which any statement that is sent now sees every commit.
 func (r *Relay) surelySeen() control.LSN {
-	return max(1, min(r.visibility.visible, r.frontier.Latest.Safe))
+	return max(1, min(r.visibility.Visible(), r.frontier.Latest.Safe))
 }
 
 // takeSight notes which commits the next statement sees, and returns what to ask for that, if a query for the sake of a replay may come first.

@@ -61,7 +61,7 @@ func (b *Backend) mayMakeWay() bool {
 	s := b.users[0]
 	w := s.w
 	return s.isClients() && s.told != nil && !s.request.PartlyDone() && !s.locks.Any() && !endsWaits(w.first) &&
-		!w.seat.limited() && !w.seat.followed() && !w.cancelled() && !w.erred && s.mayBeTakenBack()
+		!w.seat.Limited() && !w.seat.Followed() && !w.cancelled() && !w.erred && s.mayBeTakenBack()
 }
 
 // isClients is false for the proxy's own sessions.

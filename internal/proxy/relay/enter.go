@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -21,7 +22,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if w.dead() {
-		w.surveyed, w.read, w.short = true, false, false
+		w.failInPlace()
 	}
 	if s.doom.Cause() != nil {
 		s.fail(s.doom.Cause())
@@ -128,7 +129,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 		switch st := &stmts[i]; {
 		case w.read && !effects.ProvenRead(st):
 			return step{kind: restartAsWrite}
-		case w.borrower != nil && !w.read && !stackableWrite(st): // what it has borrowed may no longer do
+		case w.borrower != nil && !w.read && !placing.StackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
 			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read

@@ -29,7 +29,7 @@ func (r *Relay) changeOver() {
 		if s.w == nil {
 			continue
 		}
-		s.w.solo = false // the replicas that were late for it were waiting for a dead primary
+		s.w.avoid.NewEpoch()
 		switch s.w.wait {
 		case forSafe:
 			s.outlivedEpoch()

@@ -1,17 +1,18 @@
 package relay
 
 var placementFates = []fated{
-	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried; Client: preamble; quarantine: hold vouch; arrivals: latest; waits: waited earlier; placing: needs", ""},
-	{summedUp, "seen: upTo reign", "seen primary"},
+	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried seen; Client: preamble; quarantine: hold vouch; arrivals: latest; waits: waited earlier; placement: needs avoid", ""},
+	{summedUp, "Sight: upTo reign", "seen primary"},
+	{derived, "Sight: floor reader", "the successor's ticket is later than any of its commits, and it counts its own readers"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
 	{summedUp, "Client: heldAt; arrivals: earlier request behind since until; batch: at size", "waitingSince backlog"},
 	{summedUp, "Clock: began", "began"},
 	{derived, "Clock: due", "it is a reading of the process's own clock"},
 	{summedUp, "train: joined", "start live"},
 	{summedUp, "routing: read; quarantine: released", "doubt marked proven uncovered locking replied"},
-	{derived, `placing: opener unstacked givenAll solo cursorUnfit misjudged distrust missed evicted; queuing: request alias servedFor; train:
+	{derived, `placement: opener givenAll cursorUnfit; Avoidance: reasons missed evicted; queuing: request alias servedFor; train:
 		joinable; routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
-	{safelyLost, "proof: fresh hopeful node replayed probe quorumAt unprovable schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
+	{safelyLost, "Read: fresh hopeful node replayed probe quorumAt unprovable; routing: schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, "blockReads: locked over changes ranAt decided delegate", "they steer a run that is over"},
 }

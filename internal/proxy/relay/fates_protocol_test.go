@@ -1,8 +1,8 @@
 package relay
 
 var protocolFates = []fated{
-	{byItsParts, `Session: eager seen w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; portals: unnamed;
-		txn: placing awaited live; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
+	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; portals: unnamed;
+		txn: placement awaited live; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
 		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings; txn: madeEarlier`, ""},
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
 	{summedUp, "Session: statements sequences", "State untold"},
@@ -14,10 +14,9 @@ var protocolFates = []fated{
 	{endsIt, "Session: listening cursors pin unjudged", ""},
 	{summedUp, "Session: locks; Doom: bereft", "doom"},
 	{derived, "Session: r kept serial closed backend; work: index wait pumping since reserved", "they are the process's own"},
-	{derived, "Session: floor", "the successor's ticket is later than any of its commits"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
 	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns", "they speak of backends that are gone"},
-	{safelyLost, "Session: place largeShape reader promptChecks migrating; work: singly", "they choose among ways that are all right"},
+	{safelyLost, "Session: place largeShape promptChecks migrating; work: singly", "they choose among ways that are all right"},
 	{keptAsIs, "work: blockAt; Loss: untold failedBefore; Place: skip; Client: status open inherited savepoint", ""},
 	{summedUp, "Loss: cause", "lost"},
 	{byItsParts, "work: reprieve", ""},

@@ -53,10 +53,10 @@ func (r *Relay) askFrontier() time.Duration {
 	if !r.feed.Tend(r.now, r.view.Epoch != 0) {
 		return feed.Retry
 	}
-	readers := len(r.stale) + len(r.unsafe) + len(r.visibility.waiters)
-	r.frontier.ReadersWait(readers, len(r.stale) > 0 || r.frontier.Moving() && r.awaitsSafe() || r.awaitsVisible())
+	readers := r.catchup.Waiting() + len(r.unsafe) + len(r.unshown)
+	r.frontier.ReadersWait(readers, r.catchup.Waiting() > 0 || r.frontier.Moving() && r.awaitsSafe() || len(r.unshown) > 0)
 	polling := r.sched.Count(pool.Unconfirmed) > 0
-	polling = polling || r.sched.Count(pool.Carried) > 0 && r.diverted.Len() > 0 // for a standby to be listed again
+	polling = polling || r.sched.Count(pool.Carried) > 0 && r.catchup.Diverted() > 0 // for a standby to be listed again
 	polling = polling || r.replays.Polls() || r.seals.Awaited()
 	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.logLag.StopsWrites(), r.unsafeFrom.open || r.logLag.StopsWrites())
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
@@ -65,7 +65,7 @@ func (r *Relay) askFrontier() time.Duration {
 		}
 		r.frontier.Sent(r.now)
 		request := control.FrontierRequest{
-			Catalog: r.catalogs.Quote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.needsVisible(),
+			Catalog: r.catalogs.Quote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.visibility.NeedsLook(&r.frontier, r.now, len(r.unshown) > 0),
 			NeedsFlush: r.seals.Awaited(),
 		}
 		r.tellOfReplays(&request)
@@ -89,8 +89,8 @@ func (r *Relay) frontierMoved(resumed bool) {
 	r.confirmBackends()
 	r.noteVisible()
 	r.releaseSafe()
-	r.recallDiverted()
-	r.routeStale(true)
+	r.catchup.Recall()
+	r.catchup.Look(&r.frontier, r.now, true)
 	if resumed {
 		r.resume()
 	}

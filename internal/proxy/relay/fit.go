@@ -3,6 +3,7 @@ package relay
 import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -44,7 +45,7 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
 func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
-	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.seat != alone || s.w.joined > 0)
+	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.seat != placing.Alone || s.w.joined > 0)
 	if lists != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) {
 			for _, list := range lists {

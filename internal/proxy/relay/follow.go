@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -33,7 +34,7 @@ func (r *Relay) followCommits() {
 		if follower := r.sched.Behind(&b.Backend, pool.BehindCommit); follower != nil {
 			b.users[0].lead()
 			r.counters.Followed++
-			r.attach(sessionOf(follower), b, alone)
+			r.attach(sessionOf(follower), b, placing.Alone)
 		}
 	}
 	clear(leaders)
@@ -84,16 +85,13 @@ func (b *Backend) needsNothingMore(s *Session, from int) bool {
 // lead notes that another session is about to be given the backend, behind a commit or in a stack.
 func (s *Session) lead() {
 	w := s.w
-	if w.ownedSequences = s.ownsSequences(); w.seat.limited() {
-		w.seat = leadsWrites
-	} else {
-		w.seat = leadsCommit
-	}
+	w.ownedSequences = s.ownsSequences()
+	w.seat.Lead()
 }
 
 // crowded reports whether the session needs its backend again after a commit
 // that others have been sent behind.
 func (s *Session) crowded() bool {
 	w, b := s.w, s.backend
-	return w.seat.followed() && (len(b.users) > 1 || b.queue.Len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != 0)
+	return w.seat.Followed() && (len(b.users) > 1 || b.queue.Len() > 0) && (w.backendStatus != wire.Idle || w.commit.Risk().Barrier || s.nextPin() != 0)
 }

@@ -24,7 +24,7 @@ type quarantine struct {
 func (s *Session) heard() {
 	w, frontier := s.w, &s.r.frontier
 	if w.hold.Heard(); !w.replica {
-		s.sawPrimary()
+		s.seen.SawPrimary(&s.r.frontier)
 	}
 	if w.replica || w.vouch.Owed() || frontier.Holds(s.r.now) {
 		w.out.Doubt(frontier.LazyTicket())
@@ -70,7 +70,9 @@ func (s *Session) askProof() {
 			r.counters.Held++
 		}
 	}
-	if w.replica && !s.awaitsProbe() {
+	if b := w.released; w.replica && b != nil && b.probes.UnderWay() {
+		b.beforeProbe = append(b.beforeProbe, waiter{s, s.serial})
+	} else if w.replica {
 		r.frontier.ReadTicket()
 	}
 	if claim := &w.out.Claim; claim.Ticket != r.frontier.LazyTicket() {
@@ -106,9 +108,9 @@ func (s *Session) releaseProven() {
 		return
 	}
 	if w.hold.Proven(s.r.now); w.replica {
-		s.sawUpTo(shown)
+		s.r.visibility.SawReplica(&s.seen, shown)
 	} else {
-		s.sawPrimary() // it may not have been flushed when it came
+		s.seen.SawPrimary(&s.r.frontier) // it may not have been flushed when it came
 	}
 	if s.weighCommit(); w.released != nil {
 		s.conclude()

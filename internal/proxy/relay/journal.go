@@ -46,7 +46,7 @@ func (s *Session) charge() {
 	} else if size > 0 {
 		w.values.Forget() // its client may have seen none of them
 	}
-	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.limited() || w.joinable > 0 && w.replica {
+	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.joinable > 0 && w.replica {
 		return
 	}
 	if w.read && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {

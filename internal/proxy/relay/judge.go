@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -156,7 +157,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.replica && s.backend != nil && db.Analyzer().ChangedSince(q, db.OnReplicas().Definitions):
 		s.rerunAlone()
 		return false
-	case w.read && !w.replica && w.distrust:
+	case w.read && !w.replica && w.avoid.Distrusted():
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
 	case w.attempts > 0 && w.Pos() <= w.live.Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
@@ -176,22 +177,26 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		return
 	}
 	w.rely(relied{query: q, text: text, version: db.Analyzer().Version(), fresh: true})
-	if !db.Coming().Empty() && !w.seat.shared() && q.DependsOn(db.Coming()) {
-		w.stale, w.unstacked = true, w.unstacked || !w.surveyed
+	if !db.Coming().Empty() && !w.seat.Shared() && q.DependsOn(db.Coming()) {
+		if w.stale = true; !w.surveyed {
+			w.avoid.Note(placing.ChangeComing)
+		}
 	}
 	var at effects.Changes
 	if !db.Changing().Empty() && q.DependsOn(db.Changing()) {
-		if at, w.stale = *db.Changing(), !w.seat.shared(); !w.surveyed && !w.started {
-			w.distrust, w.unstacked = true, true // so it has a marker, and the backend to itself
+		if at, w.stale = *db.Changing(), !w.seat.Shared(); !w.surveyed && !w.started {
+			w.avoid.Note(placing.ChangeUnderWay) // so it has a marker, and the backend to itself
 		}
-		w.distrust = w.distrust || !w.replica && w.runsCode(q)
+		if !w.replica && w.runsCode(q) {
+			w.avoid.Note(placing.MayWrite)
+		}
 	}
 	// No lock keeps a function as it is, and only a marker can tell afterwards whether it wrote.
 	if s.backend != nil && !w.replica && !w.HasBlock() && w.runsCode(q) {
-		w.distrust = true
+		w.avoid.Note(placing.MayWrite)
 	}
 	if !w.surveyed && db.OnReplicas().Outdated(db.Analyzer(), q) {
-		w.solo = true
+		w.avoid.Note(placing.ReplicasOutdated)
 	}
 	if w.refresh != 0 || s.pin == session.Unnamed {
 		return
@@ -355,7 +360,7 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	}
 	committed := w.commit.ByItself() || w.backendStatus == wire.Idle && !w.flight.Open() && !w.commit.Failed() && w.flags&markable != 0
 	switch {
-	case leaves && (w.seat.shared() || w.seat.followed()):
+	case leaves && (w.seat.Shared() || w.seat.Followed()):
 		b.lose(nil) // what it left cannot be told from what the others did, and they must not use it
 	case harmless, lacked && !committed && movable:
 		if leaves {

@@ -29,8 +29,6 @@ var (
 const (
 	aboutPIDs   = effects.OwnPID | effects.Owners | effects.Activity | effects.Signals
 	needsCensus = effects.Owners | effects.Activity | effects.Signals
-	// constantNeeds are met once for a whole transaction. A statement with another is lent afresh, and so runs by itself.
-	constantNeeds = effects.OwnPID | effects.PIDSetting | effects.Notifies | effects.Subscribes
 )
 
 // lending is what an attempt has been lent.
@@ -50,9 +48,9 @@ func (s *Session) met() effects.Needs {
 		kind, _ = s.class.defaultOf(probe.PIDsSetting)
 	}
 	if kind == "backend" {
-		return constantNeeds&^aboutPIDs | introspective
+		return effects.ConstantNeeds&^aboutPIDs | introspective
 	}
-	return constantNeeds | aboutPIDs | introspective
+	return effects.ConstantNeeds | aboutPIDs | introspective
 }
 
 // rewrite returns the text with stand-ins, or nil if it needs none.

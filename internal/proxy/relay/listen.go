@@ -90,7 +90,7 @@ func (s *Session) notify() {
 		return
 	}
 	announce := func(msg []byte) {
-		s.sawPrimary()
+		s.seen.SawPrimary(&s.r.frontier)
 		s.client.Announce(msg)
 	}
 	if !s.listening.Deliver(s.told.Lexing.Encoding, announce) {
@@ -118,7 +118,7 @@ func (s *Session) notified(msg []byte) {
 			return
 		}
 	}
-	switch s.sawPrimary(); {
+	switch s.seen.SawPrimary(&s.r.frontier); {
 	case s.hub != nil:
 		s.hub.broadcast(msg)
 	case s.w != nil && s.w.started:

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -44,7 +45,7 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 	}
 	// A Query cannot share a transaction with the proxy's statement at no cost, unless it writes and so is wrapped anyway.
 	able := s.pin == 0 && len(stmts) == 1 && needed != &s.settings &&
-		(w.read && w.stackable() && !w.Script.Active() || s.mayStackWrite() && stackableWrite(&stmts[0])) &&
+		(w.read && w.stackable() && !w.Script.Active() || s.mayStackWrite() && placing.StackableWrite(&stmts[0])) &&
 		!slices.ContainsFunc(stmts[0].Gets, func(get effects.Setting) bool { return get.Param != 0 })
 	if able && !needed.Within(&c.latest) {
 		c.score = min(c.score+1, most)

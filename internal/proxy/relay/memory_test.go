@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 )
 
 // cutInARow loses the server in the last of some large rows, and reports whether the client ever had part of one.
@@ -49,7 +50,7 @@ func TestARowInPartsTellsOfItsLock(t *testing.T) {
 	w.relay.cfg.MaxMemory = 1 << 19
 	c := w.newClient()
 	w.want("the block", c.query("begin")+c.query(readTenant), "")
-	c.s.w.distrust = true // so the read counts as a write
+	c.s.w.avoid.Note(placing.MayWrite) // so the read counts as a write
 	w.want("a row was passed on in parts", cutInARow(c), true)
 	w.want("replays", w.relay.counters.Replays, uint64(0))
 }

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/dialogue"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -84,7 +85,7 @@ func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, at
 	r.now = r.world.Now()
 	state := m.State
 	s := &Session{
-		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, floor: r.frontier.LazyTicket(),
+		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, seen: proof.NewSight(&r.frontier),
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
 		statements: state.Statements, sequences: state.Sequences, unknown: state.Unknown, unheard: m.Unheard, inherited: inherited,
 	}

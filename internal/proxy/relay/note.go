@@ -29,7 +29,7 @@ func (s *Session) note(stmts []effects.Statement) {
 			continue
 		case st.Kind == effects.DiscardAll:
 			flags = flags&^(effects.OwnTransaction|effects.Writes) | effects.Holds
-		case w.distrust:
+		case w.avoid.Distrusted():
 			flags |= effects.Writes
 		}
 		if w.flags&effects.Schema != 0 || st.Validates {

@@ -31,7 +31,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
 			return
 		case untold:
-		case !w.seat.limited() && (w.replica || !w.out.Unproven() && !w.draws.Drew() && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
+		case !w.seat.Limited() && (w.replica || !w.out.Unproven() && !w.draws.Drew() && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}
@@ -184,7 +184,7 @@ func (s *Session) ready() {
 		s.notify()
 	}
 	if s.request.End(); !w.started {
-		w.proof, w.missed = proof{}, 0 // it may have waited for a replica, and the next request must see more
+		w.placeNextRequest() // it may have waited for a replica, and the next request must see more
 	}
 	if w.lost.Hidden(&w.Client, &s.statements) {
 		w.out.Ready(wire.InBlock)

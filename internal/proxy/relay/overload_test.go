@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -165,7 +166,7 @@ func TestThePrimaryServesALoneClientOnlyWhileItIsAloneAndHurries(t *testing.T) {
 		w := newSimulation(t, 1, 8)
 		readers := w.newCrowd("u", readCount, c.clients)
 		readers.perTurn = c.perTurn
-		w.play(2*loneAfter, readers)
+		w.play(2*placing.LoneAfter, readers)
 		before := w.relay.counters
 		w.play(time.Second, readers)
 		primary, replica := w.relay.counters.PrimaryReads-before.PrimaryReads, w.relay.counters.ReplicaReads-before.ReplicaReads

@@ -99,7 +99,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	case st != nil && !commits:
 		s.closeBlock(sqlRollback)
 	case st != nil, w.backendBlock.Wrapped(), w.backendBlock == block.ForTriggers:
-		if w.seat.limited() {
+		if w.seat.Limited() {
 			s.secureCommit()
 		}
 		s.closeBlock(sqlCommit)

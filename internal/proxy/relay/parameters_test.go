@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/wire"
 )
 
@@ -17,7 +18,7 @@ func TestAReadIsNotToldTheParameterOfOneThatHasLeftItsStack(t *testing.T) {
 	s, b := c.s, w.relay.backends[0]
 	s.activate()
 	s.backend, b.users = b, []*Session{s}
-	s.w.started, s.w.read, s.w.seat, s.w.backendStatus = true, true, amongReads, wire.Idle
+	s.w.started, s.w.read, s.w.seat, s.w.backendStatus = true, true, placing.AmongReads, wire.Idle
 	s.w.flight.Drain()
 	b.sendAlone(syncMessage, expect{role: exchange.Client})
 	s.send(syncMessage, exchange.Optional)

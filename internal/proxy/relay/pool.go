@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -31,7 +32,7 @@ func (s *Session) ask(req pool.Request) {
 		req.Kind = pool.ShortRead
 	case w.read:
 		req.Kind = pool.Read
-	case w.lone && w.unstacked:
+	case w.lone && w.avoid.Stacks():
 		req.Kind = pool.Write
 	case w.lone:
 		req.Kind = pool.ShortWrite
@@ -93,7 +94,7 @@ func (s *Session) keepPlace() {
 	}
 }
 
-// asker is all that the scheduler may ask of a session.
+// asker is all that the scheduler and the survey may ask of a session.
 type asker Session
 
 func (a *asker) Warm(pb *pool.Backend) bool {
@@ -129,7 +130,7 @@ func (r *Relay) schedule() {
 		case pool.Refuse:
 			sessionOf(d.Request).fail(failure.NoBackend)
 		case pool.SendBack:
-			sessionOf(d.Request).w.solo = true
+			sessionOf(d.Request).w.avoid.Note(placing.ReplicasLate)
 			sessionOf(d.Request).wake()
 		case pool.Close:
 			backendOf(d.Backend).retire()
@@ -171,7 +172,7 @@ func (r *Relay) grant(s *Session, b *Backend) {
 }
 
 // attach seats the session on a backend, and lets it send. It may have left again by the time that this returns.
-func (r *Relay) attach(s *Session, b *Backend, at seat) {
+func (r *Relay) attach(s *Session, b *Backend, at placing.Seat) {
 	w := s.w
 	b.users, b.lastUser = append(b.users, s), s
 	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.clock.Began()

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -79,7 +80,8 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
 			s.end(failure.StateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
-			w.misfits, w.unmarked, w.unstacked = w.misfits+1, false, true
+			w.misfits, w.unmarked = w.misfits+1, false
+			w.avoid.Note(placing.Unfit)
 			w.commit.Skip()
 			s.rerun()
 		}
@@ -129,7 +131,9 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	}
 	w.commit.Lose()
 	w.out.Withdraw()
-	w.solo = w.solo || b.replica
+	if b.replica {
+		w.avoid.Note(placing.ReplicaLost)
+	}
 	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !w.needsVerdict() {
 		s.decide(nil)
 		return

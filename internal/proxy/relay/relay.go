@@ -36,6 +36,8 @@ import (
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/switchover"
@@ -165,19 +167,16 @@ type Relay struct {
 	spare      []*work
 	gated      []waiter // for a primary, a catalog or the end of a pause
 	yielded    []waiter // for the next turn
-	stale      []waiter // for a replica to catch up
 	unsafe     []heldReply
 	unsafeFrom sources
 	fences     fence.List[*class]
 	notifying  []*Backend // those that hold notifications
 
-	laggedAt     control.LSN // a position that no replica reached in time
 	exposures    []*exposure
-	visibility   visibility
+	visibility   proof.Visibility
 	delegates    delegates
-	lone         lone
+	lone         placing.Lone
 	zone         route.Zone
-	listed       []string // the replicas, as last acted on
 	servingSince time.Duration
 	pinWaiters   int // as of the last sweep
 	resetting    int // calls that reset standbys' counters, under way
@@ -270,8 +269,8 @@ func (r *Relay) enterEpoch() {
 	r.counters.Epochs++
 	r.timeline.NewEpoch(r.now, r.frontier.Heard(), r.counters.Replays)
 	r.frontier.NewEpoch()
-	r.visibleInNewEpoch()
-	r.laggedAt, r.listed = 0, append(r.listed[:0], "") // no list of replicas is like that
+	r.visibility.NewEpoch(r.view.Primary)
+	r.catchup.NewEpoch()
 	r.feed.Drop()
 	r.catalogs.ForgetGenerations()
 	r.changeOver()
@@ -315,7 +314,7 @@ func (r *Relay) Turn() time.Duration {
 	wakeAll(&r.yielded)
 	r.tendHubs()
 	r.tendReplays()
-	r.routeStale(false)
+	r.catchup.Look(&r.frontier, r.now, false)
 	r.unblockStacks()
 	r.tendDelegates()
 	r.schedule()
@@ -325,10 +324,10 @@ func (r *Relay) Turn() time.Duration {
 	if r.hubNews || r.delegates.news || len(r.yielded) > 0 {
 		return 0
 	}
-	if len(r.stacks)+len(r.stale) > 0 || r.sched.Hungry() || r.view.Draining {
+	if len(r.stacks)+r.catchup.Waiting() > 0 || r.sched.Hungry() || r.view.Draining {
 		sleep = min(sleep, watchEvery)
 	}
-	if len(r.stale) > 0 {
+	if r.catchup.Waiting() > 0 {
 		sleep = min(sleep, r.frontier.UntilRipe(r.now))
 	}
 	return sleep

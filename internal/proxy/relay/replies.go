@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -164,7 +165,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		b := s.backend
 		w.draws.NoteRows()
 		w.noteReplyTo(e)
-		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
+		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.Limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
 		}
 	}
@@ -200,8 +201,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.diverged()
 		return
 	}
-	if (w.replica || w.seat.shared()) && worthRetrying(code) {
-		w.distrust = w.distrust || string(code) == codeReadOnly
+	if (w.replica || w.seat.Shared()) && worthRetrying(code) {
+		if string(code) == codeReadOnly {
+			w.avoid.Note(placing.MayWrite)
+		}
 		s.rerunAlone()
 		return
 	}
@@ -254,7 +257,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 			w.endBlockBy(w.refusal)
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
-		told := s.request.Word(errNotRunAgain)
+		told := s.request.Word(placing.ErrNotRunAgain)
 		if msg = told.Append(nil); !s.rollbackUndoesAll() {
 			_ = s.report(told)
 		}

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"cmp"
-
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
@@ -44,11 +42,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if err != nil {
 		return err
 	}
-	if v := &r.visibility; in.Seen != 0 {
-		if v.primary = cmp.Or(v.primary, in.Primary); v.primary == in.Primary {
-			s.sawUpTo(in.Seen)
-		}
-	}
+	r.visibility.Inherit(&s.seen, in.Seen, in.Primary)
 	s.activate()
 	w, h := s.w, in.Heir(r.world.Clock())
 	if w.journal.In = in.Input; in.Standing != s.told {
@@ -159,7 +153,7 @@ func (s *Session) replyInherited(h *takeover.Heir) {
 	if !h.RolledBack && !h.OnlyRead {
 		s.request.TakeEffect()
 	}
-	s.sawPrimary()
+	s.seen.SawPrimary(&s.r.frontier)
 	w.out.Add(h.Reply)
 	if s.deliver(); s.doom.Bereft() && !s.request.PartlyDone() { // mayEndRequest would take the Query, whose text is not kept, for one that has failed
 		s.end(s.doom.Cause())

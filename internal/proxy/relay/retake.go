@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -100,7 +101,7 @@ func (c *lockClaim) appointDeputy() *Session {
 	r, s := c.r, c.session
 	s.class.sessions++
 	c.deputy = &Session{
-		r: r, client: outbox.To(&c.ownLink), class: s.class, since: r.now, floor: r.frontier.LazyTicket(), retakes: c,
+		r: r, client: outbox.To(&c.ownLink), class: s.class, since: r.now, seen: proof.NewSight(&r.frontier), retakes: c,
 		startup: s.startup.Clone(), settings: s.settings.Clone(), told: s.told, greeted: s.greeted,
 	}
 	return c.deputy

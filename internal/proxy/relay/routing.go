@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
-	"holdfast/internal/shared/control"
+	"holdfast/internal/proxy/relay/catchup"
+	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/route"
 )
-
-// slowestFrontier is the most that a slow frontier adds to the wait for a replica.
-const slowestFrontier = 100 * time.Millisecond
 
 // route finds the session a backend, or parks it until there is one.
 func (s *Session) route() {
@@ -17,16 +16,22 @@ func (s *Session) route() {
 	if !w.surveyed && !s.survey() {
 		return
 	}
-	if w.read && !w.solo && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !s.readsAlone() {
+	if w.read && !w.avoid.Replicas() && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
 		}
-		if w.fresh == 0 {
-			s.askFresh()
+		if w.proof.Ticket() == 0 {
+			ticket := r.frontier.LazyTicket()
+			if r.cfg.SessionConsistency {
+				ticket = s.seen.Floor()
+			}
+			if w.proof.Ask(&r.frontier, w.avoid.TicketOr(ticket), &s.seen, r.now); !w.recovered {
+				w.proof.Hope(&r.frontier, r.catalogs.Ticket(), w.shape.Quick())
+			}
 		}
 		if !s.tryReplica() {
-			r.stale = append(r.stale, s.park(forFresh))
+			r.catchup.Wait(staleRead(s.park(forFresh)))
 		}
 		return
 	}
@@ -37,21 +42,21 @@ func (r *Relay) replicaWait() time.Duration { return r.sched.ReplicaWait(r.cfg.R
 
 // replicasKeepUp reports whether waiting for a replica is worth trying.
 func (r *Relay) replicasKeepUp() bool {
-	return r.anyReplayed(r.laggedAt) || len(r.frontier.Latest.Replicas) > 0 && r.replicaWait() > r.cfg.ReplicaWait
+	return r.catchup.KeepUp(&r.frontier) || len(r.frontier.Latest.Replicas) > 0 && r.replicaWait() > r.cfg.ReplicaWait
 }
 
 // tryReplica queues the session for the replicas, if one has caught up.
 func (s *Session) tryReplica() bool {
-	needed, known := s.needed()
-	if !known || !s.r.anyReplayed(needed) || s.awaitsZone(needed) {
+	r := s.r
+	needed, known := s.w.proof.Needed(&r.frontier, r.visibility.Seen(&s.seen))
+	if !known || !catchup.AnyReplayed(&r.frontier, needed) {
 		return false
+	}
+	if r.zone.WillReach(needed) && (s.w.wait != forFresh || !r.isLate(s.w)) {
+		return false // it waits for a replica in the proxy's own zone
 	}
 	s.ask(pool.Request{Line: &s.class.Replicas, After: needed})
 	return true
-}
-
-func (r *Relay) anyReplayed(position control.LSN) bool {
-	return slices.ContainsFunc(r.frontier.Latest.Replicas, func(replica control.Replica) bool { return replica.Replayed >= position })
 }
 
 // divert queues a read for the primary because no replica can serve it now. A
@@ -62,79 +67,57 @@ func (s *Session) divert() {
 	if s.enqueue(); s.w != w || w.wait != forBackend {
 		return
 	}
-	if w.fresh == 0 {
-		w.fresh = r.frontier.LazyTicket()
-	}
-	*r.diverted.Push() = waiter{s, s.serial}
+	w.proof.Diverted(&r.frontier)
+	r.catchup.Divert(staleRead{s, s.serial})
 }
 
-// recallDiverted moves diverted reads to replicas that have caught up with them.
-func (r *Relay) recallDiverted() {
-	for r.diverted.Len() > 0 {
-		if oldest := *r.diverted.Front(); oldest.valid() && !oldest.s.tryReplica() {
-			return // the rest are younger
-		}
-		r.diverted.Pop()
-	}
+func (r *Relay) isLate(w *work) bool {
+	return w.proof.Late(&r.frontier, r.now, w.since, r.replicaWait())
 }
 
-// routeStale looks again at the reads that wait for a replica. Unless the
-// frontier has news or a ticket has ripened, it only sends those that have waited too long to the primary.
-func (r *Relay) routeStale(news bool) {
-	news = r.frontier.Ripen(r.now) || news
-	kept := r.stale[:0]
-	for i := 0; i < len(r.stale); i++ { // a refused session can add itself again
-		waiting := r.stale[i]
-		if !waiting.valid() {
-			continue
-		}
-		s := waiting.s
-		late := s.replicasAreLate()
-		if !news && !late && len(kept) == i {
-			return // the rest are younger
-		}
-		switch {
-		case (news || late) && s.tryReplica():
-		case late:
-			if fresh, answered := r.frontier.FreshAt(s.w.fresh); answered {
-				r.laggedAt = max(r.laggedAt, fresh)
-			}
-			s.w.solo = true
-			s.divert()
-		default:
-			kept = append(kept, waiting)
-		}
-	}
-	clear(r.stale[len(kept):])
-	r.stale = kept
-}
+// staleRead is a session's wait for a replica.
+type staleRead waiter
 
-// replicasAreLate reports whether the read has waited long enough for one. The
-// wait counts from when the quorum was seen to have what the read must see, and
-// only as far as the frontier has had time to show. Otherwise a busy primary, which
-// is slow to send its log and to answer, would be sent all the reads as well.
-func (s *Session) replicasAreLate() bool {
-	r, w := s.r, s.w
-	if fresh, answered := r.frontier.FreshAt(w.fresh); w.quorumAt == 0 && answered && fresh <= r.frontier.Latest.Safe {
-		w.quorumAt = max(r.frontier.Heard(), w.since)
-	}
-	return w.quorumAt != 0 && r.frontier.Heard()-w.quorumAt >= r.replicaWait() || r.now-w.since >= slowestFrontier+r.replicaWait()
+func (h staleRead) Waits() bool          { return waiter(h).valid() }
+func (h staleRead) Late() bool           { return h.s.r.isLate(h.s.w) }
+func (h staleRead) TryReplica() bool     { return h.s.tryReplica() }
+func (h staleRead) Ticket() route.Ticket { return h.s.w.proof.Ticket() }
+
+func (h staleRead) GiveUp() {
+	h.s.w.avoid.Note(placing.ReplicasLate)
+	h.s.divert()
 }
 
 // dropUnlistedReplicas gives up connections to standbys that may no longer serve.
 func (r *Relay) dropUnlistedReplicas() {
-	replicas := r.frontier.Latest.Replicas
-	if slices.EqualFunc(r.listed, replicas, func(name string, rep control.Replica) bool { return name == rep.Name }) {
+	if !r.catchup.Relist(r.frontier.Latest.Replicas) {
 		return
 	}
-	r.listed = r.listed[:0]
-	for _, replica := range replicas {
-		r.listed = append(r.listed, replica.Name)
-	}
 	for _, b := range snapshot(r.backends) {
-		if b.replica && b.State != pool.Carried && !slices.Contains(r.listed, b.id.Node) {
+		if b.replica && b.State != pool.Carried && !r.catchup.Listed(b.id.Node) {
 			b.lose(nil)
 			b.abort()
 		}
 	}
+}
+
+// inZone reports whether the backend's node is in the proxy's zone.
+func (b *Backend) inZone() bool {
+	return !b.replica && b.r.zone.Primary || slices.Contains(b.r.zone.Replicas, b.id.Node)
+}
+
+// successor returns the standby that will most likely be the next primary, or nothing.
+func (r *Relay) successor() string {
+	for _, n := range r.view.Nodes {
+		if n.Successor {
+			return n.Name
+		}
+	}
+	return ""
+}
+
+// servesAlone reports whether the primary should serve a read that a replica could.
+func (r *Relay) servesAlone(w *work) bool {
+	return w.proof.Ticket() == 0 && !w.recovered && w.joinable == 0 && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
+		w.stackable() && !r.cfg.SessionConsistency && !r.frontier.Latest.Hold
 }

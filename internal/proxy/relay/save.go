@@ -143,8 +143,8 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	k.SaveInput(&p, in)
 	k.BelongsTo(s.class, s.r.keeping.noteOf)
 	head := takeover.Head{Inherited: s.inherited, Unheard: s.unheard}
-	if v := &s.r.visibility; s.mustKeepSeeing() > v.visible {
-		head.Seen, head.Primary = s.seen.upTo, v.primary
+	if v := &s.r.visibility; !v.ShowsEnough(&s.seen) {
+		head.Seen, head.Primary = v.Seen(&s.seen), v.Primary()
 	}
 	return k.Append(record, &head, &p)
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -49,7 +50,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 		return
 	}
 	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
-		w.seat.shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
+		w.seat.Shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
 		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.Analyzer().Untriggered() // see sendCheck
 		w.owesDomains = true
@@ -187,9 +188,9 @@ func (s *Session) checkedForCommit(commits bool) bool {
 func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db, checks := s.w, s.class.db, &s.backend.checks
-	able := w.lone && !w.unstacked && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
+	able := w.lone && !w.avoid.Stacks() && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
 		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
-	return (w.seat.limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
+	return (w.seat.Limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
 }
 
 func (s *Session) awaitsFailingCheck() bool {
@@ -262,7 +263,7 @@ func (b *Backend) checkFailed(ran bool) {
 func (b *Backend) invalidate(n schemawatch.Check) {
 	b.r.counters.Invalidations++
 	if b.checks.Invalidate(n, b.class.db.Refreshes().Next()); b.replica {
-		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+slowestFrontier)
+		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+proof.SlowestFrontier)
 	}
 	if b.checks.left {
 		b.reuse.LeftUnjudged()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/effects"
 )
@@ -39,9 +40,9 @@ func (s *Session) refreshForCheck() bool {
 	if !answered && w.plansLate() && !b.checks.Invalidated(w.check) {
 		b.invalidate(w.check) // the worst is assumed
 	}
-	if b.checks.WorthWaiting(&r.frontier, r.visibility.visible, db.Refreshes().Next(), r.now) {
+	if b.checks.WorthWaiting(&r.frontier, r.visibility.Visible(), db.Refreshes().Next(), r.now) {
 		waiting := s.park(forTask)
-		r.visibility.waiters, r.rejudging = append(r.visibility.waiters, waiting), append(r.rejudging, waiting)
+		r.unshown, r.rejudging = append(r.unshown, waiting), append(r.rejudging, waiting)
 		return false
 	}
 	needed, _ := b.checks.Needed()
@@ -105,7 +106,7 @@ func (s *Session) holdsEnoughUnjudged() bool {
 // noteEnd follows a ReadyForQuery. It takes down what would be lost while the session waits to be judged, and others run.
 func (s *Session) noteEnd() {
 	w := s.w
-	if w.seat != alone {
+	if w.seat != placing.Alone {
 		s.noteParameters()
 	}
 	if w.read && w.check != 0 {

@@ -9,10 +9,10 @@ import (
 	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/script"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -50,8 +50,7 @@ type Session struct {
 	seqHome    *Backend // where it last used a sequence
 	listening  listener
 	cursors    *keptCursors
-	floor      route.Ticket // taken after the primary last told it anything
-	seen       seen
+	seen       proof.Sight
 	largeShape uint64 // of its last read that was too large for a replica
 
 	backend  *Backend
@@ -71,7 +70,6 @@ type Session struct {
 	toDrop int    // bytes still to come of a message that was too large
 	serial uint32 // of its current wait
 	closed bool
-	reader route.Reader
 
 	inherited uint8 // a bit for each of inheritable that is in startup, though not from the client
 
@@ -96,7 +94,7 @@ func (r *Relay) NewSession(c *Client) *Session {
 func (s *Session) Start(link Link, who Identity) {
 	r := s.r
 	r.now = r.world.Now()
-	s.client, s.since, s.class, s.floor = outbox.To(link), r.now, r.join(who), r.frontier.LazyTicket()
+	s.client, s.since, s.class, s.seen = outbox.To(link), r.now, r.join(who), proof.NewSight(&r.frontier)
 	s.key = r.newKey()
 	r.sessions[s.key] = s
 	r.counters.Logins++
@@ -360,7 +358,7 @@ func (s *Session) sync(msg []byte) {
 		s.endSegment()
 	case s.mayAnswer() && s.mayEndRequest():
 		w.ConsumeSync(len(msg))
-		w.singly = max(0, w.singly-1)
+		w.ranSingly()
 		s.ready()
 	}
 }

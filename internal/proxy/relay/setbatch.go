@@ -120,7 +120,7 @@ func (s *Session) gotValues(names string, row *wire.Reader) {
 	for name := range strings.SplitSeq(names, nameSeparator) {
 		if value := row.Value(); value != nil {
 			w.delta.Read(name, new(s.r.shareText(value)))
-		} else if w.delta.Read(name, nil); !w.seat.followed() { // the next session may have been sent it since
+		} else if w.delta.Read(name, nil); !w.seat.Followed() { // the next session may have been sent it since
 			s.backend.reuse.NoteAbsent(name)
 		}
 	}

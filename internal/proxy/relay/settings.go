@@ -199,7 +199,7 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	if w.borrower != nil {
 		// Those stacked behind it count on the backend's settings staying as they are.
 		if len(stmts) > 0 && &stmts[0] != w.borrower {
-			if s.borrow(s.neededSettings(stmts, bind)); w.seat.limited() {
+			if s.borrow(s.neededSettings(stmts, bind)); w.seat.Limited() {
 				s.run(sqlLimitTime, exchange.Support)
 			}
 		}

@@ -60,7 +60,7 @@ func (s *Session) closeScript() {
 
 // alone reports whether a statement must be a piece of its own.
 func (s *Session) alone(st *effects.Statement) bool {
-	return st.Kind != effects.Plain || st.Needs&^constantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
+	return st.Kind != effects.Plain || st.Needs&^effects.ConstantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
 		s.w.values.Keeps() ||
 		s.locks.MayBeLockStatement(st) || s.cursors != nil && (st.Fetches || st.IsCursor || st.Flags == effects.PrimaryOnly|effects.Holds) ||
 		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
@@ -196,7 +196,7 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return false
 	}
-	return flags&markable != 0 || w.distrust || s.undoesStartup(st) || s.needsMarker(stmts)
+	return flags&markable != 0 || w.avoid.Distrusted() || s.undoesStartup(st) || s.needsMarker(stmts)
 }
 
 // failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.

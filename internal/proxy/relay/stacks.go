@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/placing"
 )
 
 // stackable reports whether the request may share a backend. Its cost may have changed while it was queued.
@@ -18,7 +19,7 @@ func (w *work) mayShare(onReplica bool) bool { return w.short && (onReplica || !
 // are waiting anyway. They go out in one write and come back in few.
 func (r *Relay) attachAndStack(s *Session, b *Backend) {
 	b.checks.gathering = b.Line.Waiting() > 0
-	r.attach(s, b, alone)
+	r.attach(s, b, placing.Alone)
 	for last := b.last(); last != nil && b.takesRead(last); last = b.last() {
 		next := r.sched.Behind(&b.Backend, pool.BehindReads)
 		if next == nil {
@@ -27,9 +28,9 @@ func (r *Relay) attachAndStack(s *Session, b *Backend) {
 		if len(b.users) == 1 {
 			r.watchStack(b)
 		}
-		last.w.seat = amongReads
+		last.w.seat = placing.AmongReads
 		r.counters.Stacked++
-		r.attach(sessionOf(next), b, amongReads)
+		r.attach(sessionOf(next), b, placing.AmongReads)
 	}
 	if b.checkReads(); b.replica {
 		b.endStack()
@@ -60,7 +61,7 @@ func (b *Backend) markStart(s *Session) {
 // observeCost tells the scheduler how long the attempt kept its backend.
 func (s *Session) observeCost() {
 	if w := s.w; w.shape != nil {
-		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.shared()); w.read && w.journal.Told() {
+		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.Shared()); w.read && w.journal.Told() {
 			w.shape.Unstack() // its result was too large to hold
 		}
 	}
@@ -87,8 +88,7 @@ func (b *Backend) evict() {
 	for _, s := range snapshot(b.users) {
 		if s != running && s.backend == b && s.w.read && !s.skipsCheck() {
 			b.r.counters.Evicted++
-			w := s.w
-			w.unstacked, w.evicted, w.missed = w.unstacked || w.evicted, true, w.fresh
+			s.w.avoid.Evicted(s.w.proof.Ticket())
 			s.rerun()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/catchup"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/ring"
@@ -150,11 +151,12 @@ func (b *Backend) DialFailed(err error) {
 // pools is the relay's side of its backends.
 type pools struct {
 	sched       pool.Scheduler
-	backends    []*Backend         // all that count against the share
-	withholding []*Backend         // whose input waits for a round
-	stacks      []*Backend         // that have had several users
-	diverted    ring.Queue[waiter] // reads that wait for the primary, and could use a replica
-	readUnset   []string           // custom settings that sessions have read without making them
+	backends    []*Backend // all that count against the share
+	withholding []*Backend // whose input waits for a round
+	stacks      []*Backend // that have had several users
+	catchup     catchup.Reads[staleRead]
+	unshown     []waiter // for the primary to show what they have seen
+	readUnset   []string // custom settings that sessions have read without making them
 	lingering   []lingering
 
 	pinned     int

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/wire"
 )
@@ -43,10 +44,10 @@ func (s *Session) take(next step) bool {
 	case restart:
 		s.restart(next.needs)
 	case restartAsWrite:
-		s.w.misjudged = true
+		s.w.avoid.Note(placing.Misjudged)
 		s.rerunAlone()
 	case restartUnstacked:
-		s.w.unstacked = true
+		s.w.avoid.Note(placing.Unfit)
 		s.rerun()
 	case refuse:
 		s.refuse(next.err)
@@ -70,7 +71,7 @@ func (s *Session) restart(more reuse.Needs) {
 	if b := s.backend; s.needing().Picky() && s.r.sched.Shun(&b.Backend) {
 		b.reuse.Taint()
 	}
-	w.seat, w.unstacked, w.short = alone, true, false
+	w.leaveSeat()
 	s.release()
 	s.route()
 }

@@ -13,12 +13,6 @@ type train struct {
 	joined   int
 }
 
-// mayFormTrain reports whether the survey should look past the first request. A ticket that is already held may be older than the others.
-func (s *Session) mayFormTrain() bool {
-	w := s.w
-	return s.r.cfg.ReplicaReads && w.singly == 0 && w.fresh == 0 && w.missed == 0 && !w.solo && !w.unstacked && !w.recovered
-}
-
 // joinNext takes a Sync, and reports whether the attempt goes on past it. What was set for one transaction would not last.
 func (s *Session) joinNext(sync []byte) bool {
 	w := s.w
@@ -40,8 +34,12 @@ func (s *Session) splitTrain() bool {
 	if w.joined == 0 {
 		return false
 	}
-	w.singly, w.missed = w.joined+1, w.fresh
+	w.singly = w.joined + 1
+	w.avoid.Missed(w.proof.Ticket())
 	s.r.counters.Reruns++
 	s.rerun()
 	return true
 }
+
+// ranSingly follows a request of a train that has been split, or any other.
+func (w *work) ranSingly() { w.singly = max(0, w.singly-1) }

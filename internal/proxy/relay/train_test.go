@@ -116,7 +116,7 @@ func TestAReadDoesNotInheritTheTicketOfTheRequestBefore(t *testing.T) {
 				w.turn(0.9)
 			}
 			send(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
-			if s := p.session; s.w != nil && !s.w.started && s.w.fresh != 0 && s.w.wait == forFresh {
+			if s := p.session; s.w != nil && !s.w.started && s.w.proof.Ticket() != 0 && s.w.wait == forFresh {
 				answeredEarly, s.w.stalled = answeredEarly+1, true
 				s.wake()
 			}

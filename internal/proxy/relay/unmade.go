@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -90,7 +91,7 @@ func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
 	switch {
 	case len(values) == 0:
 		return step{}
-	case w.seat != alone || w.joined > 0:
+	case w.seat != placing.Alone || w.joined > 0:
 		return step{kind: restartUnstacked}
 	case unread != nil:
 		s.runAheadOf(stmts, func(role exchange.Role) { s.readValues(namesOf(values), role) })

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/relay/tenure"
@@ -79,7 +80,7 @@ type cursor = dialogue.Place
 
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
-	placing
+	placement
 	basis      replay.Basis
 	values     generated.Values
 	respite    respite
@@ -119,7 +120,7 @@ type attempt struct {
 	train
 	pipeline
 	doubts doubts
-	proof
+	proof  proof.Read
 	quarantine
 	reads blockReads
 	judgement

@@ -1,77 +1,31 @@
 package relay
 
 import (
-	"bytes"
-	"slices"
-
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
-
-// A write that does not wait for the standbys keeps its backend for little more
-// than the round trip. So those that are queued go out together, like short reads.
-// But a write cannot be taken back, and one ahead of it may wait for a lock for
-// ever. Each that has another behind it therefore runs under a short statement
-// timeout. One that overruns has had no effect, and runs again alone.
-
-// stackableWrite reports whether a statement has all its effects in its own
-// transaction, does them before its commit, and cannot tell that it has a timeout.
-func stackableWrite(st *effects.Statement) bool {
-	const harmless = effects.PrimaryOnly | effects.ForceMarker | effects.Unlogged | effects.TransactionTime | effects.Locks
-	return st.Kind == effects.Plain && st.Flags&^harmless == effects.Writes && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation &&
-		st.Needs&^constantNeeds == 0 && st.Hidden&^effects.Notifies == 0 &&
-		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
-}
-
-// isLoneWrite reports whether the request at the cursor has all come, and runs one such statement to its end.
-func (s *Session) isLoneWrite() bool {
-	const maxRequest = 8 << 10
-	w := s.w
-	if w.HasBlock() || !w.portals.empty() || w.first == nil || len(w.first.Statements) != 1 || !stackableWrite(&w.first.Statements[0]) {
-		return false
-	}
-	if c := &w.Script; c.Active() {
-		return c.Message()[0] == wire.Query && len(c.Message()) <= maxRequest
-	}
-	rest := w.journal.In[w.Pos():min(len(w.journal.In), w.Pos()+maxRequest)]
-	take := func(kind byte) (body wire.Reader, found bool) {
-		if msg := wire.First(rest); msg != nil && msg[0] == kind {
-			body, found, rest = wire.Body(msg), true, rest[len(msg):]
-		}
-		return body, found
-	}
-	parse, parsed := take(wire.Parse)
-	bind, bound := take(wire.Bind)
-	describe, described := take(wire.Describe)
-	execute, executed := take(wire.Execute)
-	_, synced := take(wire.Sync)
-	return bound && executed && synced && bytes.Equal(bind.String(), execute.String()) && execute.Int32() == 0 &&
-		(!parsed || bytes.Equal(parse.String(), bind.String())) && (!described || describe.Byte() == 'P')
-}
 
 // mayStackWrite reports whether the request may share a backend with other writes.
 func (s *Session) mayStackWrite() bool {
 	w := s.w
-	return w.lone && !w.unstacked && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
+	return w.lone && !w.avoid.Stacks() && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
 }
 
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
 func (r *Relay) stackWrites(s *Session, b *Backend) {
 	for ; ; r.counters.StackedWrites++ {
-		at, sent := alone, b.queue.Len()
+		at, sent := placing.Alone, b.queue.Len()
 		if len(b.users)+1 < r.cfg.StackDepth && r.sched.WillStack(&b.Backend) {
-			at = mayLead
+			at = placing.MayLead
 		}
 		r.attach(s, b, at)
 		last := b.last()
-		if last != nil && last.w.seat == mayLead {
-			last.w.seat = alone // it has sent nothing yet, or a prelude
+		if last != nil {
+			last.w.seat.Sent()
 		}
-		if last == nil || last.w.seat != timeBound || !last.w.commit.Async || !b.needsNothingMore(last, sent) {
+		if last == nil || !last.w.seat.ReadyToLead() || !last.w.commit.Async || !b.needsNothingMore(last, sent) {
 			return
 		}
 		next := r.sched.Behind(&b.Backend, pool.BehindWrites)
@@ -83,11 +37,9 @@ func (r *Relay) stackWrites(s *Session, b *Backend) {
 	}
 }
 
-// limitTime comes ahead of the first message of a write that leads, and after any loan. No write may
-// follow a prelude: if that failed, it would run and commit with the wrong settings.
+// limitTime comes ahead of the first message of a write that leads, and after any loan.
 func (s *Session) limitTime(stmts []effects.Statement) {
-	if w := s.w; w.seat == mayLead && len(stmts) == 1 && stackableWrite(&stmts[0]) {
-		w.seat = timeBound
+	if s.w.seat.Limit(stmts) {
 		s.run(sqlLimitTime, exchange.Support).reads = exchange.TimeLimited
 	}
 }
@@ -100,9 +52,6 @@ func (s *Session) secureCommit() {
 	s.send(syncMessage, exchange.Closing)
 	s.send(closeOwnPortal, exchange.Closing)
 }
-
-var errNotRunAgain = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeSerialization, "could not serialize access due to a concurrent change of the schema")),
-	"The write was rolled back, and may have run a new definition whose effects a rollback does not undo.", "Run the transaction again.")
 
 // mayRunAgainAlone reports whether the attempt is a write that has failed by the proxy's own timeout or schema check, and has left nothing.
 // It may have run a definition that would have changed the session, but the rollback has undone that.
@@ -127,6 +76,6 @@ func (s *Session) runAgainAlone() {
 
 // keepOutOfStacks has a lone write run alone, and for a while the others of its shape.
 func (w *work) keepOutOfStacks() {
-	w.unstacked = true
+	w.avoid.Note(placing.Overran)
 	w.shape.Unstack()
 }

@@ -44,3 +44,6 @@ func ProvenRead(st *Statement) bool {
 func OpensBlock(st *Statement) bool {
 	return st.Kind == Begin || st.Kind == StartTransaction
 }
+
+// ConstantNeeds are met once for a whole transaction. A statement with another is lent afresh, and so runs by itself.
+const ConstantNeeds = OwnPID | PIDSetting | Notifies | Subscribes

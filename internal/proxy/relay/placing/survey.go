@@ -1,0 +1,152 @@
+package placing
+
+import (
+	"slices"
+
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
+
+// Statements is a session's, as far as a survey needs them. A nil query says that the session must wait for the analysis.
+type Statements interface {
+	// Parsed analyzes the text of a Parse. types is the rest of that message.
+	Parsed(text, types []byte) *effects.Query
+	// Prepared returns the analysis of a statement, if the session has it.
+	Prepared(name []byte) (q *effects.Query, exists bool)
+	// Quick reports whether queries of that shape have been.
+	Quick(q *effects.Query) bool
+}
+
+// Request is what a survey looks over.
+type Request struct {
+	First       *effects.Query
+	Input       []byte // from the request's first message on
+	Trusted     bool   // so that it may be short
+	HasPortals  bool
+	MostInTrain int // requests, with this one
+}
+
+// Survey is what it finds.
+type Survey struct {
+	Reads     bool // it is one batch of proven reads
+	Short     bool // and needs nothing of the backend that would make it wait
+	CallsCode bool // of a user's
+	Joinable  int  // short reads that follow it
+}
+
+// SurveyQuery is for a simple Query. atStart says that none of its statements has been sent.
+func SurveyQuery(of Statements, req Request, q *effects.Query, atStart bool) Survey {
+	v := surveyor{of: of, Request: req, read: atStart, short: req.Trusted, count: 1}
+	v.add(q)
+	return v.found()
+}
+
+// SurveyBatch is for extended messages. It returns false if the session must wait first.
+func SurveyBatch(of Statements, req Request) (Survey, bool) {
+	v := surveyor{of: of, Request: req, read: true, short: req.Trusted}
+	if !v.batch() || !v.train() {
+		return Survey{}, false
+	}
+	return v.found(), true
+}
+
+// surveyor gathers what a request does.
+type surveyor struct {
+	Request
+	of                     Statements
+	read, short, callsCode bool
+	joinable               int
+	count                  int // statements that it prepares or runs
+	size                   int // of the input that it has been through
+}
+
+func (v *surveyor) found() Survey {
+	return Survey{v.read && v.count > 0, v.short, v.callsCode, v.joinable}
+}
+
+func (v *surveyor) add(q *effects.Query) {
+	v.short = v.short && (q == v.First || v.of.Quick(q))
+	for i := range q.Statements {
+		st := &q.Statements[i]
+		v.read, v.callsCode = v.read && effects.ProvenRead(st), v.callsCode || st.RunsCode
+		// Only the first statement's settings can go in the prelude.
+		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
+		v.short = v.short && !late && (q == v.First || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)
+	}
+}
+
+// train counts the short reads that follow one. They take its settings, as the later statements of a batch do.
+func (v *surveyor) train() bool {
+	next := *v
+	for n := 0; next.read && next.short && next.count > 0; n++ {
+		if v.joinable, next.count = n, 0; next.size == len(v.Input) || n+1 >= v.MostInTrain {
+			break
+		}
+		if !next.batch() {
+			return false
+		}
+	}
+	v.callsCode = next.callsCode
+	return true
+}
+
+// batch surveys extended messages up to their Sync.
+func (v *surveyor) batch() bool {
+	const maxBatch, maxStackedBatch = 64 << 10, 4 << 10
+	parsed := make([][]byte, 0, 8)
+	isParsed := func(name []byte) bool {
+		return slices.ContainsFunc(parsed, func(p []byte) bool { return string(p) == string(name) })
+	}
+
+	size := 0
+	for msg := range wire.Messages(v.Input[v.size:]) {
+		if size += len(msg); size > maxBatch || !v.read {
+			break
+		}
+		body := wire.Body(msg)
+		switch msg[0] {
+		case wire.Sync:
+			v.short, v.size = v.short && size <= maxStackedBatch, v.size+size
+			return true
+		case wire.Parse:
+			name, text := body.String(), body.String()
+			q := v.of.Parsed(text, body.Rest)
+			if q == nil {
+				return false
+			}
+			parsed, v.count = append(parsed, name), v.count+len(q.Statements)
+			v.add(q)
+		case wire.Bind:
+			body.String()
+			name := body.String()
+			if !isParsed(name) && !v.prepared(name) {
+				return false
+			}
+		case wire.Execute:
+			v.count++
+			v.read = v.read && !v.HasPortals
+		case wire.Describe:
+			kind, name := body.Byte(), body.String()
+			if kind == 'S' && !isParsed(name) && !v.prepared(name) {
+				return false
+			}
+		case wire.Close:
+		default:
+			v.read = false
+		}
+	}
+	v.read = false // its end has not come, and anything may precede it
+	return true
+}
+
+func (v *surveyor) prepared(name []byte) bool {
+	q, exists := v.of.Prepared(name)
+	if !exists {
+		v.read = false
+		return true
+	}
+	if q != nil {
+		v.add(q)
+	}
+	return q != nil
+}
