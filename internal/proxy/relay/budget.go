@@ -1,11 +1,5 @@
 package relay
 
-import (
-	"holdfast/internal/shared/effects"
-)
-
-const pinning = effects.Acquires | effects.Opaque
-
 func (r *Relay) report() {
 	wanted := r.sched.Wanted() + r.pinned/3 + r.pinWaiters
 	if len(r.active) > 0 {

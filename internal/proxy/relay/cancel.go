@@ -80,7 +80,7 @@ func (s *Session) cancel() {
 	switch w.cancelOwed = 0; {
 	case w.wait == forDelegate:
 		w.cancelOwed = w.clock.Began() // see stoppedByCancel
-		w.reads.delegate.giveUp()
+		w.delegate.GiveUp()
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
 		w.cancelOwed = w.clock.Began() // it may have committed, or the backend is still on its earlier statements

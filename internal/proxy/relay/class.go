@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
@@ -37,7 +38,7 @@ func databaseKey(who *Identity) string {
 type class struct {
 	reuse         reuse.Class
 	storingHashes map[storingKey][]byte
-	undelegated   map[uint64]time.Duration // until when a shape stays on the primary within a block
+	undelegated   blockread.Bans
 
 	Identity
 	*pool.Class

@@ -183,7 +183,7 @@ func (s *Session) ended() {
 	w := s.w
 	switch c := &w.commit; {
 	case !c.Logged:
-	case c.Async, w.exposure != nil, s.r.frontier.Latest.Wary:
+	case c.Async, w.exposures.Exposed(), s.r.frontier.Latest.Wary:
 		w.out.Doubt(s.r.frontier.LazyTicket())
 	case !c.Risk().Barrier && !c.Failed():
 		w.out.Outlived()

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 )
@@ -131,8 +132,8 @@ func (s *Session) timedOut() {
 		s.fail(failure.NoBackend) // a primary came in time, but its queue was too long
 	case w.wait == forSafe && s.r.serving() && s.timing().SpentInQueues():
 		s.fail(failure.NoBackend) // a queue has left it only a moment for the quorum
-	case w.wait == forPrimary && s.r.serving() && w.awaitsExposure():
-		s.fail(errNoTurn)
+	case w.wait == forPrimary && s.r.serving() && w.exposures.Awaits():
+		s.fail(exposure.ErrNoTurn)
 	case !w.started && !w.recovered:
 		s.fail(w.clock.Refusal())
 	default:

@@ -79,7 +79,7 @@ func (w *work) mayLackNotices() bool {
 // leavesDeferred reports whether the triggers are left to the commit itself. SET CONSTRAINTS also makes immediate
 // the checks that they queue in turn. A statement that may come to that runs while the fleet holds, which needs no such care.
 func (w *work) leavesDeferred() bool {
-	return w.exposure != nil && w.flags&effects.Exposes != 0 && w.flags&(effects.Deferred|effects.Opaque) != 0
+	return w.exposures.Exposed() && w.flags&effects.Exposes != 0 && w.flags&(effects.Deferred|effects.Opaque) != 0
 }
 
 // sendMarkerFirst is sendMarker for those, which keep the client's lock_timeout.
@@ -95,7 +95,7 @@ func (s *Session) sendMarkerFirst() {
 func (s *Session) excuseLongCommit() {
 	const cursor = effects.Acquires | effects.ForceMarker
 	if w := s.w; w.flags&cursor == cursor || w.leavesDeferred() {
-		if s.run(sqlLongCommit, exchange.Closing); w.exposure != nil || w.flags&effects.Writes == 0 {
+		if s.run(sqlLongCommit, exchange.Closing); w.exposures.Exposed() || w.flags&effects.Writes == 0 {
 			s.run(sqlInterruptible, exchange.Closing)
 		}
 	}

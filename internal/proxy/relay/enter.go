@@ -133,7 +133,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
 			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read
-		case (st.Flags&pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
+		case (st.Flags&placing.Pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
 			return waitUntil(forPin)
 		}
 	}

@@ -1,7 +1,7 @@
 package relay
 
 var placementFates = []fated{
-	{byItsParts, "queuing: clock; Clock: waits arrivals; Session: carried seen; Client: preamble; quarantine: hold vouch; arrivals: latest; waits: waited earlier; placement: needs avoid", ""},
+	{byItsParts, "queuing: clock; Clock: waits arrivals; attempt: exposures; Session: carried seen; Client: preamble; quarantine: hold vouch; arrivals: latest; waits: waited earlier; placement: needs avoid", ""},
 	{summedUp, "Sight: upTo reign", "seen primary"},
 	{derived, "Sight: floor reader", "the successor's ticket is later than any of its commits, and it counts its own readers"},
 	{summedUp, "preamble: waited waiting whole; waits: request upTo; waited: total queued", "waitingSince"},
@@ -12,7 +12,8 @@ var placementFates = []fated{
 	{summedUp, "routing: read; quarantine: released", "doubt marked proven uncovered locking replied"},
 	{derived, `placement: opener givenAll cursorUnfit; Avoidance: reasons missed evicted; queuing: request alias servedFor; train:
 		joinable; routing: surveyed stalled onlyReads short callsCode lone replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
-	{safelyLost, "respite: owed; displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
+	{safelyLost, "Attempt[holdfast/internal/proxy/relay.exposed]: exposure sending", "the agent keeps an exposure until its backend is gone"},
+	{safelyLost, "Respite: owed; Displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
 	{safelyLost, "Read: fresh hopeful node replayed probe quorumAt unprovable; routing: schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound", "they hold output back, and a successor sends it only with a verdict"},
-	{safelyLost, "blockReads: locked over changes ranAt decided delegate", "they steer a run that is over"},
+	{safelyLost, "Block: locked over changes ranAt decided; attempt: delegate", "they steer a run that is over"},
 }

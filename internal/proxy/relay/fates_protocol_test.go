@@ -35,7 +35,7 @@ var protocolFates = []fated{
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged ran", "they serve a replay"},
-	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt: exposure sending
+	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
 		passed ahead cutShort backendBlock backendStatus own query executed foreseen snapshotTaken borrower
 		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
 		defersQueryText`, "they steer a run that is over"},

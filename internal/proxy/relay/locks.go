@@ -29,13 +29,13 @@ func (s *Session) gotWriteSettings(hash []byte) {
 
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.
 func (w *work) noteAnswered() {
-	w.displacement.answered()
+	w.displacement.Answered()
 	w.tenure.Answered(w.backendStatus == wire.Failed, &w.delta)
 }
 
 // noteReplyTo follows a reply to the client's statement.
 func (w *work) noteReplyTo(e *expect) {
-	w.displacement.noteReply(e)
+	w.displacement.NoteReply(e.fx)
 	w.tenure.Replied(e.fx, !w.stale && !w.avoid.Distrusted(), w.flags, w.read)
 }
 

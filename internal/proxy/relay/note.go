@@ -18,7 +18,7 @@ func (s *Session) note(stmts []effects.Statement) {
 	if c := &w.Script; c.Active() && c.Message()[0] == wire.Query {
 		s.noteSample(c.Query(), nil, nil)
 	}
-	s.noteBlockReads(stmts)
+	s.w.reads.Note(stmts, s.w.HasBlock() && s.r.cfg.BlockReads, s.class.db.Changes(), s.r.now)
 	for i := range stmts {
 		st := &stmts[i]
 		flags := st.Flags

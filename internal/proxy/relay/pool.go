@@ -62,9 +62,9 @@ func (s *Session) ask(req pool.Request) {
 	req.UsesUp = w.first != nil && reuse.UsesUpBackend(w.first.Statements)
 	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.needing().Picky()
 	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
-	if req.Displaced = w.respite.take(); req.Displaced {
+	if req.Displaced = w.respite.Take(); req.Displaced {
 		req.Urgent, req.Picky = false, s.needing().Picky()
-	} else if !req.Picky && endsWaits(w.first) {
+	} else if !req.Picky && placing.EndsWaits(w.first) {
 		req.Urgent = true
 	}
 	s.park(forBackend)
@@ -240,7 +240,7 @@ func (c *class) turnAway(each func(*Session)) {
 // mayPin reports whether the session may tie up its backend. One that has run a statement does not wait
 // for open transactions, since they may be waiting for its locks, and the server could not see that deadlock.
 func (s *Session) mayPin() bool {
-	if s.pin != 0 || s.w.flags&pinning != 0 || s.goesFirst() {
+	if s.pin != 0 || s.w.flags&placing.Pinning != 0 || s.goesFirst() {
 		return true
 	}
 	room := pool.Most(s.r.view.Share) - s.r.pinned
@@ -250,9 +250,20 @@ func (s *Session) mayPin() bool {
 // aboutToPin counts the sessions that the end of their transaction may pin.
 func (r *Relay) aboutToPin() (n int) {
 	for _, b := range r.backends {
-		if s := b.last(); s != nil && s.pin == 0 && s.w.flags&pinning != 0 {
+		if s := b.last(); s != nil && s.pin == 0 && s.w.flags&placing.Pinning != 0 {
 			n++
 		}
 	}
 	return n
+}
+
+// tendRescue follows a wait for a backend.
+func (s *Session) tendRescue() {
+	r, req := s.r, &s.w.request
+	if r.now-s.w.since >= placing.RescueAfter && !req.Rescues && req.Line == &s.class.Primary && s.isClients() &&
+		placing.Rescues(s.w.first, s.w.HasBlock(), s.told == nil && !s.ownsLogin(), r.sched.WaitsForLocks()) {
+		req.Cancel()
+		req.Urgent, req.Rescues, req.Picky = true, true, false
+		r.sched.Enqueue(req, r.now)
+	}
 }

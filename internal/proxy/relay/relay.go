@@ -172,7 +172,7 @@ type Relay struct {
 	fences     fence.List[*class]
 	notifying  []*Backend // those that hold notifications
 
-	exposures    []*exposure
+	exposures    []*openExposure
 	visibility   proof.Visibility
 	delegates    delegates
 	lone         placing.Lone
@@ -321,7 +321,7 @@ func (r *Relay) Turn() time.Duration {
 	r.report()
 	r.followCommits() // after the report, which must show the writers as wanting backends
 	sleep := min(r.nextSweep-r.now, r.askFrontier(), r.sendRound())
-	if r.hubNews || r.delegates.news || len(r.yielded) > 0 {
+	if r.hubNews || r.delegates.HasNews() || len(r.yielded) > 0 {
 		return 0
 	}
 	if len(r.stacks)+r.catchup.Waiting() > 0 || r.sched.Hungry() || r.view.Draining {

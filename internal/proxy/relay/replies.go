@@ -261,8 +261,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		if msg = told.Append(nil); !s.rollbackUndoesAll() {
 			_ = s.report(told)
 		}
-	case string(code) == failure.CodeCanceled && w.displacement.signalled && !w.cancelled():
-		msg = s.report(s.request.Word(errDisplaced)).Append(nil)
+	case string(code) == failure.CodeCanceled && w.displacement.Signalled() && !w.cancelled():
+		msg = s.report(s.request.Word(placing.ErrDisplaced)).Append(nil)
 	case w.targets != nil && w.targets.refusal != nil:
 		msg, w.targets.refusal = s.report(s.request.Word(w.targets.refusal)).Append(nil), nil
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error

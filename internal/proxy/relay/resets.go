@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -60,7 +61,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		return false
 	case sure == "":
 		return true
-	case s.pin != 0 || w.flags&pinning != 0:
+	case s.pin != 0 || w.flags&placing.Pinning != 0:
 		s.refuse(failure.Explained(errResetInCode(failure.CodeUnsupported, sure), "The session is tied to a server connection that did not log in with that value.", "Send RESET as a statement."))
 	case s.caughtUp():
 		if !slices.Contains(s.class.resetLate, sure) {

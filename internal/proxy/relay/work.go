@@ -6,10 +6,13 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/takeover"
@@ -83,7 +86,7 @@ type txn struct {
 	placement
 	basis      replay.Basis
 	values     generated.Values
-	respite    respite
+	respite    placing.Respite
 	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
 	hadError   bool         // a server has given its client one
 	answeredTo int          // the place in the input up to which the client has had whole answers
@@ -122,22 +125,22 @@ type attempt struct {
 	doubts doubts
 	proof  proof.Read
 	quarantine
-	reads blockReads
+	reads    blockread.Block
+	delegate *delegate // nil until a replica is first asked for one of those
 	judgement
 	steering
 	schema       catalog.Change
 	made         made
-	displacement displacement
+	displacement placing.Displacement
 	tenure       tenure.Tenure
 	resting      forecast.Resting
 	draws        seal.Draws
 	introspection
 	lending
 	restoration
-	exposure      *exposure
-	sending       *exposure // one that sends
-	started       bool      // the backend has been sent something of it
-	passed        int       // bytes of replies
+	exposures     exposure.Attempt[exposed]
+	started       bool // the backend has been sent something of it
+	passed        int  // bytes of replies
 	flight        exchange.Flight
 	ahead         int  // requests in flight that a replay has not waited for
 	cutShort      bool // by a timeout or a cancel

@@ -1,0 +1,49 @@
+package placing
+
+import (
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/effects"
+)
+
+// A statement that waits for a lock makes way when others get no backend: package pool says when. It is cancelled, and then takes the
+// path of a stacked write that has overrun: its transaction is rolled back, and queued again. Its client notices nothing.
+
+// Displacement is an attempt's part in that.
+type Displacement struct {
+	showsData bool // a statement other than a SET or its like has replied
+	signalled bool // a cancel that comes now is the proxy's
+}
+
+// NoteReply takes the statements that a reply is for, if they are known.
+func (d *Displacement) NoteReply(of []effects.Statement) {
+	d.showsData = d.showsData || len(of) == 0 || effects.AnyQuery(of[:1])
+}
+
+// ShowsData reports whether a statement other than a SET or its like has replied.
+func (d *Displacement) ShowsData() bool { return d.showsData }
+
+// Signal says that the proxy is cancelling the statement.
+func (d *Displacement) Signal() { d.signalled = true }
+
+// Signalled reports whether a cancel that comes now is the proxy's.
+func (d *Displacement) Signalled() bool { return d.signalled }
+
+// Answered follows the last reply to all that has been sent, with no cancel on its way.
+func (d *Displacement) Answered() { d.signalled = false }
+
+// Respite is the time in the queue that follows.
+type Respite struct{ owed bool }
+
+// Owe says that the transaction has made way.
+func (r *Respite) Owe() { r.owed = true }
+
+// Take reports whether it has since it was last queued.
+func (r *Respite) Take() (owed bool) {
+	owed, r.owed = r.owed, false
+	return owed
+}
+
+// ErrDisplaced is for one that has made way, and cannot run again after all.
+var ErrDisplaced = failure.Explained(failure.Because(replay.OverLimit, failure.New(failure.CodeSerialization, "could not serialize access due to a shortage of backends")),
+	"The transaction was rolled back to make way for others, just as its wait for a lock ended.", "Run the transaction again.")
