@@ -3,8 +3,8 @@
 Versions: 15 and 18
 Steps: CREATE INDEX CONCURRENTLY fails on such a table for a duplicate and for an expression, and leaves invalid indexes. Another table has an index whose
 function calls a second one by its bare name (15 only, since 18 refuses to make that). A third passes 256 MB. Stop `holdfast up`, and start the agent.
-Then have a prepared transaction lock a table, and stop `holdfast up` again.
-Expected: all have their rows, and the indexes are as they were. The second stop names that table and fails.
+Then have a prepared transaction lock a table, and stop `holdfast up` again. Do that once more, with something in the way of the files that the stop keeps.
+Expected: all have their rows, and the indexes are as they were. The last stop names that table and fails.
 Before: all three were emptied, and `holdfast up` exited with 0.
 """
 
@@ -32,6 +32,11 @@ def steps(db):
         assert (after := ask(server, STATE)) == before, f"{before} has become {after}"
         server.execute("DROP TABLE large")
         server.execute("BEGIN; INSERT INTO computed VALUES (3); PREPARE TRANSACTION 'holds'")
+    db.stop()
+    assert db.up.returncode == 0, (db.root / "up.log").read_text()[-500:]
+    db._start()
+    assert (rows := ask(db.server(), "SELECT count(*) FROM computed")) == 2, f"the locked table has {rows} rows"
+    (db.dir / "db1/data/pgsql_tmp.holdfast.unlogged/obstacle").mkdir(parents=True)
     db.stop()
     said = (db.root / "up.log").read_text()
     assert db.up.returncode == 1 and "public.computed" in said, f"holdfast up exited with {db.up.returncode}: {said[-500:]}"

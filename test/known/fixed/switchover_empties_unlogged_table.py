@@ -3,10 +3,13 @@
 Versions: 15 and 18
 Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again while a direct connection has locked a table
 in a second database, and then with too large a table, without and with --empty-unlogged. Send SIGTERM beside such a table, one that cannot be rewritten and a small one.
-Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The agent keeps the small and the large table,
-names the other and exits with 1.
+Do that again, with something in the way of the files that the stop keeps.
+Expected: the first keeps the row. The next two are refused and change nothing, and the fourth succeeds. The first stop keeps all three tables.
+The second keeps the small one, names the one that cannot be rewritten and exits with 1.
 Before: each switchover succeeded, and the row was gone.
 """
+
+import shutil
 
 from lib import Hosts, background, case, value, wait_for
 
@@ -20,6 +23,10 @@ def steps(db):
     def ready():
         wait_for(db.could_switch_over, "the standbys are not ready")
         return db.primary()
+
+    def stop(node):
+        hosts.agents[node].terminate()
+        return hosts.agents[node].wait(), (db.root / f"{node}.log").read_text()
 
     def refused(*words):
         primary, result = ready(), db.holdfast("switchover", "--timeout", "2s")
@@ -52,13 +59,22 @@ def steps(db):
     primary = ready()
     db.server().execute(f'DROP TABLE large; {LARGE}; INSERT INTO "Cache" VALUES (7)')
     db.server().execute(UNFIT)
-    hosts.agents[primary].terminate()
-    code, log = hosts.agents[primary].wait(), (db.root / f"{primary}.log").read_text()
-    assert code == 1 and "public.unfit in the database app" in log, f"the agent has ended with {code}: {log[-500:]}"
+    code, log = stop(primary)
+    assert code == 0, f"the agent has ended with {code}: {log[-500:]}"
+    hosts.power_on(primary)
+    primary = ready()
+    wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
+    assert (rows := value(db.server(), "SELECT array[(SELECT count(*) FROM large), (SELECT count(*) FROM unfit)]")) == [33000, 1], f"the others have {rows} rows"
+
+    db.server().execute("DROP TABLE large")
+    note = db.dir / primary / "data/pgsql_tmp.holdfast.unlogged"
+    (note / "obstacle").mkdir(parents=True)
+    code, log = stop(primary)
+    assert code == 1 and "public.unfit in the database app" in log.rpartition("this stop loses data")[2], f"the agent has ended with {code}: {log[-500:]}"
+    shutil.rmtree(note)
     hosts.power_on(primary)
     ready()
-    wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept")
-    assert (rows := value(db.server(), "SELECT count(*) FROM large")) == 33000, f"the large table has {rows} rows"
+    wait_for(lambda: value(db.server(), STATE) == "1u", "the small table was not kept beside a loss")
 
 
 case(steps)
