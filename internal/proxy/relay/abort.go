@@ -144,7 +144,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.end(e)
 		return
 	}
-	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.opaque || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
+	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.doubts.Opaque() || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
 		s.doom.Seal(cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks)))
 	}
 	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {

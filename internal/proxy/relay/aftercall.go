@@ -57,7 +57,7 @@ func (s *Session) resetSettings() {
 		value, has := settings.Get(name)
 		return had != has || old != value
 	})
-	s.resetTo(settings)
+	s.customs().ResetTo(settings)
 }
 
 // deallocatesAlone reports whether a statement is a DEALLOCATE that is all of its transaction, as psycopg's is when

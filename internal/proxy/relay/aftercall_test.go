@@ -60,7 +60,7 @@ func TestAPoolsResetOutlivesItsBackendAtAnyLevel(t *testing.T) {
 		c := w.newClient().keep()
 		c.knows(script.PoolReset)
 		c.s.settings.Set("default_transaction_isolation", "serializable")
-		c.s.eager = eagerSettings{}
+		c.s.eager.Outdate()
 		for c.s.Receive(simpleQuery(script.PoolReset)); !c.s.w.executed; {
 			w.turn(0.01)
 		}

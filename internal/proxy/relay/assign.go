@@ -53,13 +53,9 @@ func (s *Session) keepNamesBefore(left int) {
 		return
 	}
 	for name := range d.NamesBefore(left) {
-		s.keepName(name)
-		s.forgetUnknown(name)
+		s.customs().KeepName(name)
+		s.unknown.Forget(name)
 	}
-}
-
-func (s *Session) forgetUnknown(name string) {
-	s.unknown = slices.DeleteFunc(s.unknown, func(other string) bool { return other == name })
 }
 
 func (s *Session) completeSets(n int) {
@@ -72,7 +68,7 @@ func (s *Session) keepConstants(stmts []effects.Statement, list []effects.Assign
 	for i, set := range list {
 		if set.Value != nil {
 			s.settings.Set(stmts[i].Sets[0].Name, s.r.shareText(set.Value))
-			s.forgetUnknown(stmts[i].Sets[0].Name)
+			s.unknown.Forget(stmts[i].Sets[0].Name)
 		}
 	}
 }

@@ -5,8 +5,10 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
@@ -56,10 +58,10 @@ type Backend struct {
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
 
-	roles [len(identity)]string // the OIDs of those in its settings, as roleOID gives them
+	roles [len(outline.Identity)]string // the OIDs of those in its settings, as Unknown.RoleOID gives them
 
 	settings        session.Settings // where they differ from a new connection's
-	schemas         uint32           // where its search path leads, as in eagerSettings; only a hint
+	schemas         uint32           // where its search path leads, as in eager.Settings; only a hint
 	churn           churn
 	login           backendLogin
 	reported        session.Settings
@@ -72,7 +74,7 @@ type Backend struct {
 	seqOwner        *Session
 	seqUsed         bool
 	reuse           reuse.Backend
-	triggers        unnamedTriggers
+	triggers        custom.Triggers
 	baseline        textBaseline
 	storing         storingKey // as of the last first write
 	storingHash     []byte     // that was kept for that
@@ -340,7 +342,7 @@ func (b *Backend) reply(msg []byte) {
 		}
 	} else if s := e.s; s != nil {
 		if kind == wire.RowDescription && e.sent == wire.Query && len(e.fx) > 0 {
-			s.w.doubts.running = &e.fx[0]
+			s.w.doubts.Began(&e.fx[0])
 		}
 		s.reply(e, msg)
 	} else if e.reads == exchange.SignOfLife && kind == wire.DataRow {

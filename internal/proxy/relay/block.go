@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -30,7 +31,7 @@ func (s *Session) readChain(commits bool) {
 	if !commits && s.w.delta.HasSavepoint() {
 		s.closeBlock(sqlRollbackAndChain) // a failed block answers no query, and a savepoint's choices do not outlast it
 	}
-	s.readValues(block.Characteristics[:], exchange.Closing)
+	setbatch.Read((*sender)(s), block.Characteristics[:], exchange.Closing)
 	s.flush() // the commit may be the last that the backend does
 }
 

@@ -41,7 +41,7 @@ func (s *Session) mayDelegate() bool {
 	case w.Status() != wire.InBlock || w.backendBlock != block.AsClients || w.flight.Open() || w.flight.Pending() > 0 || w.out.Len() > 0 || w.cancelled():
 	case w.snapshot || s.defaultsToSnapshot(s.class.snapshotDefault):
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
-	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.hasUnknown():
+	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any():
 	default:
 		return s.namesMeanTheSame() && w.reads.Away(r.now) < blockread.WithinIdleTimeout(blockread.LongestAway, s.timeout(control.IdleInBlockTimeout))
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/reuse"
@@ -43,11 +44,10 @@ type database struct {
 
 	flushedAt time.Duration // when its backends were last told to publish their counters
 
-	habits    map[habit]bool
-	readNames map[string]bool // the custom settings that clients have read
-	reuse     reuse.Database
-	config    replay.ServerConfig
-	reloads   reloads.Reloads
+	names   custom.Database
+	reuse   reuse.Database
+	config  replay.ServerConfig
+	reloads reloads.Reloads
 }
 
 // Gone ends the sessions of a database that is gone, as DROP DATABASE ... WITH (FORCE) does.

@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/blockread"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
@@ -51,7 +52,7 @@ type class struct {
 	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
 	askingForRoom   bool
 
-	names           nameUse
+	names           custom.Class
 	samples         warm.Samples
 	logins          classLogins
 	private         *session.Settings        // the startup packet of its one session, if it is a private class

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -176,7 +177,7 @@ func (s *Session) reopenBlock() {
 // defaultsToSnapshot reports whether the session's transactions are repeatable
 // read or serializable unless they say otherwise, given whether the server's are.
 func (s *Session) defaultsToSnapshot(server bool) bool {
-	if level := s.eagerSettings().isolation; level != effects.DefaultIsolation {
+	if level := s.eagerSettings().Isolation; level != effects.DefaultIsolation {
 		return level == effects.Snapshot
 	}
 	return server
@@ -290,7 +291,7 @@ func (s *Session) standInForCommand() {
 }
 
 // takeSnapshot stands in for a statement after which it is too late for SET TRANSACTION.
-func (s *Session) takeSnapshot() { s.run(sqlGet[1], exchange.Support, []byte("role")) }
+func (s *Session) takeSnapshot() { s.run(setbatch.SQLGet(1), exchange.Support, []byte("role")) }
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {
@@ -312,15 +313,15 @@ func (s *Session) executed(e *expect) {
 		return
 	}
 	w, st := s.w, &e.fx[0]
-	if s.noteMade(e, st); st.SetsSure && st.Kind != effects.Prepare {
-		s.proveSets(e, st)
+	if s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort); st.SetsSure && st.Kind != effects.Prepare {
+		s.customs().ProveSets(st, int(e.changes))
 	}
 	s.completeSetsBefore(len(e.fx) - 1)
 	if len(e.fx) > 1 {
 		e.fx = e.fx[1:]
 	}
 	if s.flagsOf(st)&effects.Opaque != 0 {
-		w.opaque = true
+		w.doubts.LoseTrack()
 	}
 	w.holdings.copies.noteSuccess(st, w.Savepoint())
 	switch st.Kind {
@@ -349,7 +350,8 @@ type discarded struct {
 // undoDiscard is for an attempt that is thrown away, whose client may be told that nothing took effect.
 func (s *Session) undoDiscard() {
 	if d := s.w.discarded; d != nil {
-		if s.settings, s.sequences, s.eager = d.settings, d.sequences, (eagerSettings{}); d.listened {
+		s.replaceSettings(d.settings)
+		if s.sequences = d.sequences; d.listened {
 			s.doom.Seal(errHoldingLost(session.Channels))
 		}
 	}
@@ -365,7 +367,7 @@ func (s *Session) discardAll() {
 	if s.listening.Stop(); s.cursors != nil {
 		s.cursors.now = nil
 	}
-	s.resetTo(s.startup.Clone())
+	s.customs().ResetTo(s.startup.Clone())
 	s.forgetSequences()
 	b.forgetEverything()
 	w.delta.Truncate(0)

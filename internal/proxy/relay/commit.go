@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -32,7 +33,7 @@ import (
 // further commit that waits for the standbys, if the transaction's own may not have.
 
 // markable is the effects that make a commit matter.
-const markable = effects.Writes | effects.ForceMarker | effects.Outside | effects.Schema
+const markable = outline.Markable
 
 // ending is the state of an attempt's commit, and of what follows it.
 type ending struct {

@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -24,7 +25,7 @@ var (
 func (w *work) mayDefer() bool { return w.flags&(effects.Deferred|effects.Opaque|effects.Schema) != 0 }
 
 // defersText reports whether those may splice free text, which can change the session's statements.
-func (w *work) defersText() bool { return w.doubts.late && w.holdings.text.ran }
+func (w *work) defersText() bool { return w.doubts.RunsLate() && w.holdings.text.ran }
 
 // firesText reports whether st is a SET CONSTRAINTS, which may run those at once.
 func (w *work) firesText(st *effects.Statement) bool {
@@ -85,9 +86,9 @@ func (w *work) leavesDeferred() bool {
 // sendMarkerFirst is sendMarker for those, which keep the client's lock_timeout.
 func (s *Session) sendMarkerFirst() {
 	const name = "lock_timeout"
-	s.run(sqlCopy, exchange.Closing, []byte(keptPrefix+name), []byte(name))
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(keptPrefix+name), []byte(name))
 	s.sendMarker()
-	s.run(sqlCopy, exchange.Closing, []byte(name), []byte(keptPrefix+name))
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(name), []byte(keptPrefix+name))
 }
 
 // excuseLongCommit comes ahead of the marker if the commit may first have to run triggers, or a WITH HOLD cursor to its end.

@@ -29,7 +29,7 @@ func (s *Session) noteSetByCode(name string) {
 
 // readSources follows the reading of the values.
 func (s *Session) readSources(role exchange.Role) {
-	if !s.listsSettings(role) {
+	if !s.customs().ListsSettings(role) {
 		return
 	}
 	for c := range s.w.delta.Each(session.ByCode) {
@@ -41,7 +41,9 @@ func (s *Session) readSources(role exchange.Role) {
 func (s *Session) gotSource(e *expect, row *wire.Reader) {
 	w, atDefault, forbidden := s.w, isTrue(row.Value()), isTrue(row.Value())
 	if w.delta.ReadSource(e.name, atDefault); !atDefault && forbidden && e.role == exchange.Epilogue {
-		w.opaque = w.opaque || s.hasRoomToPin()
+		if s.hasRoomToPin() {
+			w.doubts.LoseTrack()
+		}
 	}
 }
 
@@ -58,8 +60,8 @@ func (s *Session) gotPrivileged(name string, value []byte) {
 	switch w := s.w; {
 	case value != nil:
 		w.delta.Read(name, new(s.r.shareText(value)))
-	case w.opaque || s.hasRoomToPin():
-		w.opaque = true
+	case w.doubts.Opaque() || s.hasRoomToPin():
+		w.doubts.LoseTrack()
 	default:
 		w.epilogue = failed
 	}

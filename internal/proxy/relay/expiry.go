@@ -43,9 +43,9 @@ func (s *Session) becameIdle() {
 		s.end(failure.Shutdown)
 	case s.doom.Cause() != nil:
 		s.expireIn(doomDelay, s.doom.Cause())
-	case s.settings.Len() > 0 && s.eagerSettings().idleTimeout > 0:
+	case s.settings.Len() > 0 && s.eagerSettings().IdleTimeout > 0:
 		// A new worker leaves a moment to read what came while there was none.
-		s.expireIn(max(s.kept.IdleFrom(r.now)+s.eager.idleTimeout-r.now, min(s.eager.idleTimeout, doomDelay)), errIdleTimeout)
+		s.expireIn(max(s.kept.IdleFrom(r.now)+s.eager.IdleTimeout-r.now, min(s.eager.IdleTimeout, doomDelay)), errIdleTimeout)
 	}
 }
 
@@ -84,7 +84,7 @@ func (s *Session) outlastsBlock() bool {
 	case !w.started && !s.request.UnderWay() && passed(control.IdleInBlockTimeout, s.kept.IdleFrom(w.since)),
 		w.reprieve.until != 0 && now >= w.reprieve.until && !s.request.UnderWay() && s.readyAt == w.reprieve.readyAt:
 		s.end(errIdleInBlock)
-	case w.Status() != wire.Failed && w.blockAt != 0 && !w.opaque && passed(control.TransactionTimeout, w.blockAt):
+	case w.Status() != wire.Failed && w.blockAt != 0 && !w.doubts.Opaque() && passed(control.TransactionTimeout, w.blockAt):
 		s.end(errBlockTimeout)
 	}
 	return s.closed

@@ -31,7 +31,7 @@ func (s *Session) mayExpose(stmts []effects.Statement, bind []byte) bool {
 		run := exposure.Of(&stmts[i], s.flagsOf(&stmts[i]), s.executes(&stmts[i]))
 		if run.Exposes() {
 			needs.AddExposing(run, exposure.Doubts{
-				HidesText: run.Runs().Splices && s.hidesText(run.Runs(), bind), ChangedWait: w.delta.Touches(exposure.IsCommitWait), UnknownSettings: w.opaque || s.pin == session.Unnamed,
+				HidesText: run.Runs().Splices && s.hidesText(run.Runs(), bind), ChangedWait: w.delta.Touches(exposure.IsCommitWait), UnknownSettings: w.doubts.Opaque() || s.pin == session.Unnamed,
 			})
 		}
 		if run.Sends(inReach, inReach && s.unseen(run.Runs())) && !w.skips(run.Runs()) {
@@ -52,7 +52,7 @@ func (s *Session) mayExposeCommit() bool {
 	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.Analyzer().Builtin():
 		return true
 	case w.flags&effects.Schema != 0 && w.schema.BesideWrites():
-		if w.flags |= effects.Exposes | effects.Deferred; w.doubts.madeDeferrable {
+		if w.flags |= effects.Exposes | effects.Deferred; w.doubts.MadeDeferrable() {
 			kind.Skips = control.Unseen
 		}
 	case !w.tenure.MayHoldCursor() || w.flags&effects.Writes == 0:

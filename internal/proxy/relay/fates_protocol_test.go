@@ -31,12 +31,12 @@ var protocolFates = []fated{
 	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: known", "State"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
-	{summedUp, "attempt: flags delta blind opaque", "doom doomIfCommitted made mayMake drawn"},
+	{summedUp, "attempt: flags delta", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged ran", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
-		passed ahead cutShort backendBlock backendStatus own query executed foreseen snapshotTaken borrower
+		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken borrower
 		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
 		defersQueryText`, "they steer a run that is over"},
 	{safelyLost, "attempt: triggersMaySet cursorsMaySet", "they choose what is read back; as in a failover, flags and delta say what may have changed"},

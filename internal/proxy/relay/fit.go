@@ -28,14 +28,8 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if next := s.checkShadowed(stmts); next.kind != proceed {
 		return next
 	}
-	if next := s.checkComputed(stmts, bind); next.kind != proceed {
-		return next
-	}
-	if next := s.checkUnnamed(stmts, bind); next.kind != proceed {
-		return next
-	}
-	if next := s.checkNames(stmts, bind); next.kind != proceed {
-		return next
+	if v := s.checkNames(stmts, bind); v.Do != reuse.Proceed {
+		return stepOf(v)
 	}
 	if !w.started && w.needs.Picky() && s.backend.Fit(s) == reuse.Replace {
 		return restartWith(reuse.Needs{})
@@ -45,7 +39,7 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
 func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
-	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.seat != placing.Alone || s.w.joined > 0)
+	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.isStacked())
 	if lists != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) {
 			for _, list := range lists {
@@ -87,7 +81,7 @@ func (s *Session) require(more reuse.Needs) {
 		s.class.reuse.Sought(s.r.now)
 	}
 	if s.w.started && !more.Spare {
-		s.noteHabits(more.Unset, false)
+		s.customs().NoteHabits(more.Unset, false)
 	}
 }
 
@@ -119,3 +113,6 @@ func (a *asker) Migrating() bool { return a.migrating }
 func (a *asker) HasLazySettings() bool {
 	return a.settings.Len() != (*Session)(a).eagerSettings().Len()
 }
+
+// isStacked reports whether other requests share the backend, so that it cannot be asked and waited for.
+func (w *work) isStacked() bool { return w.seat != placing.Alone || w.joined > 0 }

@@ -56,7 +56,7 @@ func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
 
 // readyForText comes just ahead of statements.
 func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
-	if s.backend.triggers.mayBeMet(stmts) && !s.class.db.Analyzer().Builtin() {
+	if s.backend.triggers.MayBeMet(stmts) && !s.class.db.Analyzer().Builtin() {
 		s.w.holdings.text.sendAhead(s, stmts, true)
 	}
 	var texts [][]byte
@@ -138,7 +138,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 // heardWhatItLeaves reports whether the commit may be sent. One that survives its backend must not be the only word of what the transaction has left.
 func (s *Session) heardWhatItLeaves() bool {
 	w := s.w
-	return w.doubts.unnamed == noSettings || w.read || w.erred || s.caughtUp()
+	return !w.doubts.RanUnnamed() || w.read || w.erred || s.caughtUp()
 }
 
 // lostOutOfSight names what the session loses with its backend, of the state that no analysis has shown.
@@ -149,9 +149,9 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 		return errHoldingLost(found)
 	case w.holdings.text.mirror.Unread() && mayHaveCommitted:
 		return errHoldingLost(session.Channels)
-	case w.doubts.unsettled != "" && mayHaveCommitted:
-		return failure.StateLost(replay.SessionSettings, "the setting "+w.doubts.unsettled)
-	case w.doubts.late && mayHaveCommitted && !w.holdings.read:
+	case w.doubts.Unsettled() != "" && mayHaveCommitted:
+		return failure.StateLost(replay.SessionSettings, "the setting "+w.doubts.Unsettled())
+	case w.doubts.RunsLate() && mayHaveCommitted && !w.holdings.read:
 		return failure.StateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
 	}
 	return nil

@@ -105,7 +105,7 @@ func (s *Session) cleanApplicationName() {
 	}
 	s.startup.Set(name, string(clean))
 	s.settings.Set(name, string(clean))
-	s.eager = eagerSettings{}
+	s.eager.Outdate()
 }
 
 // needsRights reports whether the startup packet has a setting that takes a right, which may have been

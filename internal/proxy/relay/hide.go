@@ -3,21 +3,13 @@ package relay
 import (
 	"bytes"
 	"slices"
-	"strings"
 
-	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/reuse"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
-// A statement that computes a setting's name may read any that its backend knows, so sessions with different
-// settings would each need a backend of their own. In the client's text the call is rewritten instead, and is lent
-// the names to give NULL for. With none it does what it did.
-
-var sqlHide = session.Own(probe.Hide, exchange.OIDText)
+// Here the input is searched for whether a statement can be lent the names that it must not find: see custom.Scope.LendHidden.
 
 // hides reports whether statements get NULL from their Hideable reads for a name that the session lacks.
 // The list is made beforehand, so nothing may make a setting until they have run to their end.
@@ -62,25 +54,4 @@ func (s *Session) runsToItsEnd(bind []byte) bool {
 		}
 	}
 	return false
-}
-
-// mayHide reports whether the list can hold a name.
-func (s *Session) mayHide(name string) bool {
-	return name != reuse.AnyName && effects.IsASCII(name) && !strings.Contains(name, ",") && s.class.db.Analyzer().MayHide(name)
-}
-
-// lendHidden comes ahead of statements that have been rewritten to read the list.
-func (s *Session) lendHidden(stmts []effects.Statement, bind []byte) {
-	var names []string
-	if s.hides(stmts, bind) && !s.backendKnowsBest() {
-		for name := range s.backend.reuse.Defined() {
-			if s.lacks(name) && s.mayHide(name) && s.reads(&stmts[0], name, bind) {
-				names = append(names, name)
-			}
-		}
-		slices.Sort(names) // so that a run can be repeated
-	}
-	if s.w.hiding = s.w.hiding || names != nil; s.w.hiding { // a list lasts as long as the transaction
-		s.run(sqlHide, exchange.Support, append([]byte{}, strings.Join(names, ",")...))
-	}
 }

@@ -69,7 +69,8 @@ func (s *Session) inherit(bequest func(name string) (string, bool)) (changed boo
 				s.settings.Set(name, value)
 			}
 		}
-		s.eager, changed = eagerSettings{}, true
+		s.eager.Outdate()
+		changed = true
 	}
 	return changed
 }

@@ -72,7 +72,7 @@ func (s *Session) endJournal() {
 	s.foreseeChanges()
 	s.keepMade()
 	s.locks.TransactionOver(s.pin != 0)
-	s.noteHabits(w.delta.Made, true)
+	s.customs().NoteHabits(w.delta.Made, true)
 	w.clock.EndTransaction(s.r.cfg.Hold / 100)
 	w.txn, w.attempt = txn{}, attempt{}
 }

@@ -400,7 +400,7 @@ func (s *Session) lacksSettings(stmts []effects.Statement) (lacks bool) {
 			}
 		}
 	}
-	return lacks || s.pin != session.Unnamed && !s.w.opaque && len(s.misread(stmts, nil)) > 0
+	return lacks || s.customs().Misreads(stmts)
 }
 
 // moreThan returns those of is's statements that differ from was's, without the settings that were known.
@@ -429,7 +429,9 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 				w.suspects = append(w.suspects, set.Name)
 			}
 		}
-		w.opaque = w.opaque || st.Flags&effects.Opaque != 0 && !w.commit.Failed()
+		if st.Flags&effects.Opaque != 0 && !w.commit.Failed() {
+			w.doubts.LoseTrack()
+		}
 		w.schema.Add(&st)
 	}
 	w.tenure.MissedSight()

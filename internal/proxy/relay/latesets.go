@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -32,7 +33,7 @@ func mayOpenCursor(st *effects.Statement) bool {
 // reviveChanges comes before such code runs. It may set again what a RESET has taken back since.
 func (s *Session) reviveChanges() {
 	for c := range s.w.delta.Each(session.Assigned) {
-		s.assign(c.Name, false)
+		s.customs().Assign(c.Name, false)
 	}
 }
 
@@ -54,9 +55,9 @@ func (s *Session) lendBeneath(stmts []effects.Statement, bind []byte) {
 			if have, _ := s.backend.settings.Get(name); !has || value == have || value == session.Blank {
 				continue
 			}
-			s.copySetting(keptPrefix+name, name)
+			setbatch.Copy((*sender)(s), keptPrefix+name, name)
 			s.set(name, &value, false, exchange.Support)
-			s.copySetting(name, keptPrefix+name)
+			setbatch.Copy((*sender)(s), name, keptPrefix+name)
 			w.delta.Append(session.Lent, name)
 		}
 	}

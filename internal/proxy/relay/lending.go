@@ -35,7 +35,6 @@ const (
 type lending struct {
 	census    *control.Census // for the next statement
 	targets   *targets
-	hiding    bool             // see lendHidden
 	signed    listen.Signature // see signNotifications
 	permitted time.Duration    // until when; see permitAlterSystem
 	alteredIn uint64           // the epoch of an ALTER SYSTEM that is not known to be carried
@@ -98,7 +97,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		s.proveProxy(exchange.Support)
 	}
 	if needs&effects.ComputedNames != 0 && (bind == nil || len(bind) > 0) {
-		s.lendHidden(stmts, bind)
+		s.customs().LendHidden(stmts, bind)
 	}
 	if len(stmts) == 1 {
 		s.lendSequences(s.executes(&stmts[0]))

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -68,7 +67,7 @@ func (s *Session) borrow(needed *session.Settings) {
 	for name, value := range needed.Unlike(&s.backend.settings) {
 		batch.add(name, &value)
 	}
-	batch.send()
+	batch.Send()
 }
 
 // borrowRoleAgain comes ahead of what the proxy reads after the commit, which only the session's role may have the right to.
@@ -76,24 +75,4 @@ func (s *Session) borrowRoleAgain() {
 	if role, has := s.settings.Get("role"); has && s.w.borrower != nil {
 		s.set("role", &role, true, exchange.Optional)
 	}
-}
-
-// borrowedParameters is what the backend would have reported, had it kept what was borrowed.
-func (s *Session) borrowedParameters() *session.Parameters {
-	eager, both := s.eagerSettings(), s.told.Hash^bits.RotateLeft64(s.backend.reportedHash, 1)
-	if eager.agreed == both {
-		return nil
-	}
-	params := s.told.Updated(&s.backend.reported, func(reported string) bool {
-		for name := range eager.All() {
-			if strings.EqualFold(name, reported) || name == "role" && reported == "is_superuser" {
-				return false
-			}
-		}
-		return true
-	})
-	if params == nil {
-		eager.agreed = both
-	}
-	return params
 }

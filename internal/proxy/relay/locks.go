@@ -43,7 +43,7 @@ func (w *work) noteReplyTo(e *expect) {
 func (s *Session) noteLocksShown() {
 	w := s.w
 	if w.executed && !w.listing.Listed() && s.hub == nil {
-		if lost := s.lostHoldings(false); lost != nil && (s.pin&^session.AdvisoryLocks != 0 || w.opaque) { // those locks are taken again
+		if lost := s.lostHoldings(false); lost != nil && (s.pin&^session.AdvisoryLocks != 0 || w.doubts.Opaque()) { // those locks are taken again
 			s.r.forecast.Count(&w.listing, s.class.Database, w.query, lost.Message)
 		}
 	}

@@ -172,7 +172,8 @@ func (s *Session) shed() {
 	if s.w != nil {
 		s.deactivate()
 	}
-	s.statements, s.settings, s.eager, s.sequences = session.Statements{}, session.Settings{}, eagerSettings{}, nil
+	s.statements, s.sequences = session.Statements{}, nil
+	s.replaceSettings(session.Settings{})
 }
 
 // weight estimates the memory that the session holds.

@@ -78,7 +78,7 @@ func (s *Session) unseen(st *effects.Statement) bool {
 // can be executed long after its Bind, or never, and the order of these changes matters.
 func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
 	s.noteSteering(stmts, bind, true)
-	s.noteFirstSets(stmts, bind)
+	s.customs().NoteFirstSets(stmts, bind)
 	s.noteRan(stmts, bind)
 }
 
@@ -105,9 +105,9 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 			s.noteDependency(st)
 		}
 		if st.SetsAny {
-			s.noteComputedNames(st)
+			s.customs().NoteComputedNames(st)
 		}
-		s.noteComputedReads(st)
+		s.customs().NoteComputedReads(st)
 		s.noteUnnamed(st, bind)
 	}
 }

@@ -56,7 +56,7 @@ func (o *serving) describe(r *reuse.Request) {
 
 func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.planLogin().obstacle == "" }
 func (o *serving) MayStartOver() bool { return (*Session)(o).mayStartOver() }
-func (o *serving) Computed() []string { return o.w.doubts.starts }
+func (o *serving) Computed() []string { return o.w.doubts.Computed() }
 
 func (o *serving) LoginFailed(replica bool) bool {
 	if replica {
@@ -66,7 +66,7 @@ func (o *serving) LoginFailed(replica bool) bool {
 }
 
 func (o *serving) Planning(of reuse.Aspect) uint64 {
-	return (*Session)(o).eagerSettings().aspects[of] + o.class.db.config.Changes()<<2
+	return (*Session)(o).eagerSettings().Aspects[of] + o.class.db.config.Changes()<<2
 }
 
 func (o *serving) RunsAsWritten(bind []byte) bool {

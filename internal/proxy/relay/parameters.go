@@ -20,7 +20,7 @@ func (s *Session) noteParameters() {
 	switch w.params = nil; {
 	case s.told != nil && s.told.Hash == b.reportedHash:
 	case w.borrower != nil:
-		w.params = s.borrowedParameters()
+		w.params = s.eagerSettings().Agree(s.told, &s.backend.reported, s.backend.reportedHash)
 	default:
 		w.params = b.parameters()
 	}

@@ -73,7 +73,7 @@ func (s *Session) nextPin() session.Holdings {
 	switch w := s.w; {
 	case s.hub != nil && w.executed:
 		return session.Channels
-	case w.opaque, w.blind, s.pin == session.Unnamed, w.mayCommit && w.commit.ByItself():
+	case w.doubts.Opaque(), w.doubts.Blind(), s.pin == session.Unnamed, w.mayCommit && w.commit.ByItself():
 		return session.Unnamed
 	case w.holdings.read:
 		return w.holdings.found
@@ -89,7 +89,7 @@ func (s *Session) setPin(pin session.Holdings) {
 		s.r.pinned--
 	}
 	if s.pin = pin; pin&session.TemporaryObjects == 0 && s.backend != nil {
-		s.backend.triggers.attached = noSettings
+		s.backend.triggers.Detach()
 	}
 }
 
@@ -119,7 +119,7 @@ func (s *Session) readHoldings() {
 // takes back a seed or a connection, so one that is not understood may have left as much as if it had succeeded.
 func (s *Session) noteFailed(st *effects.Statement, failure []byte) {
 	if flags := s.flagsOf(st); flags&effects.Opaque != 0 && (flags&effects.Unparsed == 0 || len(wire.Field(failure, 'W')) > 0) {
-		s.w.opaque = true
+		s.w.doubts.LoseTrack()
 	}
 }
 

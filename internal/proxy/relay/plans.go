@@ -20,22 +20,13 @@ type planning struct {
 	made int64
 }
 
-func hashPlanned(settings *session.Settings, a *effects.Analyzer) (hash uint64) {
-	for name, value := range settings.All() {
-		if outline.PlanMayHold(name, a) {
-			hash += session.HashPair(name, value)
-		}
-	}
-	return hash
-}
-
 func (s *Session) planningOf(st *session.Statement) planning {
 	w, eager := s.w, s.eagerSettings()
 	if s.pin != 0 || w.flags&effects.Opaque != 0 || s.parsesUnseen() ||
-		w.delta.Touches(func(name string) bool { return outline.PlanMayHold(name, eager.analyzer) }) {
+		w.delta.Touches(func(name string) bool { return outline.PlanMayHold(name, eager.Analyzer) }) {
 		return planning{pid: s.key.PID, made: st.Made}
 	}
-	return planning{values: eager.planned | 1}
+	return planning{values: eager.Planned | 1}
 }
 
 // ensureOwnPlan is ensure for a client's statement, which is planned if there is a Bind.

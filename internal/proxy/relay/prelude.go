@@ -2,7 +2,9 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -46,7 +48,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 			s.discardPlans(exchange.Prelude)
 		}
 		if s.applySettings(kept); b.settings.Has("search_path") {
-			b.schemas = s.eager.schemas
+			b.schemas = s.eager.Schemas
 		}
 		if s.loadModules(modules, exchange.Prelude); proves {
 			s.proveProxy(exchange.Prelude)
@@ -94,16 +96,13 @@ func (s *Session) neededSettings(stmts []effects.Statement, bind []byte) *sessio
 	return more
 }
 
-// identity is the settings that decide which others may be changed, in the order in which they are set.
-var identity = [...]string{"session_authorization", "role"}
-
 // applySettings gives the backend the needed values, and clears those that are someone else's.
 func (s *Session) applySettings(needed *session.Settings) {
 	b, batch := s.backend, s.batch(false, exchange.Prelude)
-	defer batch.send()
+	defer batch.Send()
 	s.resetAhead(needed)
 	// Another role may lack the right to make the changes, so it goes first and comes last.
-	for _, name := range identity {
+	for _, name := range outline.Identity {
 		if b.settings.Delete(name) {
 			batch.add(name, nil)
 		}
@@ -132,9 +131,9 @@ func (s *Session) applySettings(needed *session.Settings) {
 		}
 		s.r.names = names
 	}
-	for i, name := range identity {
+	for i, name := range outline.Identity {
 		value, has := needed.Get(name)
-		if b.roles[i] = s.roleOID(name, value); has {
+		if b.roles[i] = s.unknown.RoleOID(name, value); has {
 			batch.add(name, &value)
 		}
 	}
@@ -142,14 +141,14 @@ func (s *Session) applySettings(needed *session.Settings) {
 
 // resetAhead clears with one command what would be costly to change with set_config.
 func (s *Session) resetAhead(needed *session.Settings) {
-	b, schemas, foreign := s.backend, s.eagerSettings().schemas, 0
-	if b.settings.Len() > 2*needed.Len()+atOnce {
+	b, schemas, foreign := s.backend, s.eagerSettings().Schemas, 0
+	if b.settings.Len() > 2*needed.Len()+setbatch.AtOnce {
 		for range b.settings.Unlike(&s.settings) {
 			foreign++
 		}
 	}
 	switch {
-	case foreign > 2*needed.Len()+atOnce && !b.settings.Has("temp_buffers"):
+	case foreign > 2*needed.Len()+setbatch.AtOnce && !b.settings.Has("temp_buffers"):
 		s.run(sqlResetAll, exchange.Prelude)
 		b.settings = b.settings.Only(session.Identity)
 	case b.schemas != schemas && b.holdsAnother("search_path", needed):

@@ -19,7 +19,7 @@ func TestSwitchingSettingsDoesNotAllocate(t *testing.T) {
 			s.settings.Set(fmt.Sprint("own", n), fmt.Sprint(i))
 			s.settings.Set(fmt.Sprint("app.s", n), fmt.Sprint(i))
 		}
-		s.eager = eagerSettings{}
+		s.eager.Outdate()
 	}
 	m.round()
 	before := m.relay.counters.SettingsApplied
@@ -63,7 +63,7 @@ func TestSettingsThatKeepChangingAreSetOnlyForTheRead(t *testing.T) {
 	holding := func(value func(session int) int) (backends int) {
 		for i, s := range m.sessions {
 			s.settings.Set("work_mem", fmt.Sprint(value(i)))
-			s.eager = eagerSettings{}
+			s.eager.Outdate()
 		}
 		m.round()
 		m.round()

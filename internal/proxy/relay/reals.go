@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
@@ -15,24 +14,9 @@ import (
 // A real setting moves to another backend only with all its digits: see session.Numerals.
 // If those cannot be told, the session keeps the backend that has them.
 
-// realEndings are those of the real settings of PostgreSQL and of well-known modules.
-var realEndings = strings.Fields(`_cost _fraction _multiplier _factor _rate _bias geqo_seed vacuum_cost_delay similarity_threshold similarity_limit`)
-
-func isReal(name string) bool {
-	return slices.ContainsFunc(realEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
-}
-
-// mayBeReal is false for a custom setting, which is text.
-func (s *Session) mayBeReal(name string) bool {
-	if strings.Contains(name, ".") {
-		return s.class.db.Analyzer().OfModule(name)
-	}
-	return isReal(name)
-}
-
 // noteNumerals follows a statement that may change a setting for the session.
 func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name string, bind []byte) {
-	if !s.mayBeReal(name) {
+	if !s.outline().MayBeReal(name) {
 		return
 	}
 	n := s.w.delta.Numerals(name)
@@ -62,7 +46,7 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 
 // exactValue returns what the session is to keep of a value that has been read back.
 func (s *Session) exactValue(name, shown string) string {
-	if !s.mayBeReal(name) || !isReal(name) && !strings.ContainsAny(shown, ".e") {
+	if !s.outline().MayBeReal(name) || !outline.IsReal(name) && !strings.ContainsAny(shown, ".e") {
 		return shown
 	}
 	n := s.w.delta.Numerals(name)
@@ -79,7 +63,7 @@ func (s *Session) exactValue(name, shown string) string {
 	case known:
 		return value
 	case s.backend != nil && s.hasRoomToPin():
-		s.w.opaque = true
+		s.w.doubts.LoseTrack()
 	default:
 		s.doom.Seal(failure.StateLost(replay.SessionSettings, "the setting "+name))
 	}

@@ -288,7 +288,7 @@ func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
 	switch w := s.w; {
 	case s.pin != 0:
 		return errHoldingLost(s.pin)
-	case w.opaque, w.blind && mayHaveCommitted:
+	case w.doubts.Opaque(), w.doubts.Blind() && mayHaveCommitted:
 		return errHoldingLost(session.Unnamed)
 	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
 		return errHoldingLost(anyHoldings)

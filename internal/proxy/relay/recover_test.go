@@ -188,7 +188,7 @@ func TestALoneReadThatCallsAFunctionRunsAgainAtAnyLevel(t *testing.T) {
 	c := w.newClient()
 	c.knows(text)
 	c.s.settings.Set("default_transaction_isolation", "serializable")
-	c.s.eager = eagerSettings{}
+	c.s.eager.Outdate()
 	for c.s.Receive(simpleQuery(text)); !c.s.w.executed; {
 		w.turn(0.5)
 	}

@@ -40,6 +40,7 @@ import (
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/relay/switchover"
 	"holdfast/internal/proxy/relay/timeline"
 	"holdfast/internal/proxy/replay"
@@ -204,7 +205,7 @@ type Relay struct {
 	claimant     string // names it in the claims on PIDs
 	serial       uint64 // for marker tokens, and for statements that are not shared
 	scratch      []byte // for one outgoing message
-	sets         setBatch
+	sets         setbatch.Batch
 	names        []string         // for one prelude or one reading of settings
 	needed, kept session.Settings // for one prelude
 	leaders      []*Backend       // for one round of followCommits

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 )
@@ -15,7 +16,7 @@ func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
 		return
 	}
 	for _, s := range r.sessions {
-		for _, setting := range identity {
+		for _, setting := range outline.Identity {
 			if name, has := s.settings.Get(setting); has && s.class.db == db && s.doom.Cause() == nil && former.Has(name) {
 				if s.doom.Seal(errRoleRenamed); s.w == nil {
 					s.becameIdle()

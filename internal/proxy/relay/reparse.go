@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -18,7 +19,7 @@ func isQuietParsing(name string) bool { return slices.Contains(quietParsing, nam
 // noteParsing comes behind the message that prepares a client's statement.
 func (s *Session) noteParsing(st *session.Statement) {
 	eager := s.eagerSettings()
-	if st.Context = eager.context; eager.context != 0 {
+	if st.Context = eager.Context; eager.Context != 0 {
 		st.Quiet = eager.Only(isQuietParsing)
 	}
 	if !s.w.started || !s.w.delta.Touches(isQuietParsing) || !s.mayFollowQuery(st) {
@@ -28,7 +29,7 @@ func (s *Session) noteParsing(st *session.Statement) {
 	for i, name := range quietParsing {
 		args[i] = []byte(name)
 	}
-	e := s.run(sqlGet[len(args)], exchange.Support, args...)
+	e := s.run(setbatch.SQLGet(len(args)), exchange.Support, args...)
 	e.reads, e.st = exchange.ParseSettings, st
 	s.caughtUp()
 }
@@ -42,7 +43,7 @@ func gotParseSettings(st *session.Statement, row *wire.Reader) {
 // quietChanges lists those that may differ from when st was first parsed.
 func (s *Session) quietChanges(st *session.Statement) (names []string) {
 	eager := s.eagerSettings()
-	if st.Quiet.Len() == 0 && st.Context == eager.context && !s.w.delta.Touches(isQuietParsing) {
+	if st.Quiet.Len() == 0 && st.Context == eager.Context && !s.w.delta.Touches(isQuietParsing) {
 		return nil
 	}
 	for _, name := range quietParsing {

@@ -95,7 +95,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.RoleTaken:
 		s.gotRoleTaken(e.name, row.Value())
 	case exchange.AssignedSettings:
-		s.gotUnnamed(e.role, row.Value())
+		s.customs().GotUnnamed(e.role, row.Value())
 	case exchange.SettingSource:
 		s.gotSource(e, &row)
 	case exchange.SequenceValue:
@@ -225,7 +225,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
 		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
 		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
-			s.noteMade(e, st)
+			s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort)
 		}
 		if !mistake || len(wire.Field(msg, 'W')) > 0 {
 			s.noteFailed(&e.fx[0], msg)

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -145,10 +146,10 @@ func (w *work) putOffAgain() {
 func (s *Session) putBackByQuery() {
 	for _, v := range s.w.putOff {
 		if v.masked {
-			s.copySetting(keptPrefix+v.name, v.name)
+			setbatch.Copy((*sender)(s), keptPrefix+v.name, v.name)
 		}
 		if s.set(v.name, &v.value, v.local, exchange.Support); v.masked {
-			s.copySetting(v.name, keptPrefix+v.name)
+			setbatch.Copy((*sender)(s), v.name, keptPrefix+v.name)
 		}
 	}
 	s.w.putOff = nil

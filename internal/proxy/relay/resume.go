@@ -167,8 +167,8 @@ func (s *Session) replyInherited(h *takeover.Heir) {
 
 // keepInheritedNames is keepMade.
 func (s *Session) keepInheritedNames(h *takeover.Heir) {
-	s.w.doubts.starts = h.Computed // for keepComputed
-	s.keepMadeNames(h.MadeNames, !s.w.commit.LeftNothing() || s.w.live.HasBlock())
+	s.w.doubts.Inherit(h.Computed) // for KeepComputed
+	s.customs().KeepEarlier(h.Made, h.MayMake, !s.w.commit.LeftNothing() || s.w.live.HasBlock())
 }
 
 func (s *Session) restartInherited(h *takeover.Heir) {

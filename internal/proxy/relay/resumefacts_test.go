@@ -142,7 +142,7 @@ func TestIdleTimeRunsOnAcrossWorkers(t *testing.T) {
 			w := newSimulation(t, 1, 2)
 			c := w.newClient().keep()
 			c.s.settings.Set(setting, "12s")
-			c.s.eager = eagerSettings{}
+			c.s.eager.Outdate()
 			w.want("the last request", c.query(last), "")
 			for range 3 {
 				c.checkpoint()

@@ -15,18 +15,14 @@ import (
 // noteDenied follows an error of the epilogue. If the role may not ask what the transaction
 // has left, that is unknown, and the session keeps its backend.
 func (s *Session) noteDenied(code []byte) {
-	if w := s.w; string(code) == failure.CodeNoRights && (w.opaque || s.hasRoomToPin()) {
-		w.own, w.opaque = w.own|deniedInspection, true
+	if w := s.w; string(code) == failure.CodeNoRights && (w.doubts.Opaque() || s.hasRoomToPin()) {
+		w.own |= deniedInspection
+		w.doubts.LoseTrack()
 	}
 }
 
 // inspects reports whether the epilogue asks for more than the values of settings and sequences.
 func (w *work) inspects() bool { return !w.own.has(deniedInspection) }
-
-// listsSettings reports whether to read pg_settings. Before the commit, a refusal would fail the transaction.
-func (s *Session) listsSettings(role exchange.Role) bool {
-	return s.w.inspects() && (role == exchange.Epilogue || s.class.db.Analyzer().ListsSettings())
-}
 
 // A session may have made a setting with the rights of a role that it had taken. Another backend gets it under such a role too.
 
@@ -58,13 +54,13 @@ func (s *Session) mayNeedRole(name string) bool {
 }
 
 // addWithRights is add for such a setting. A value that names an object takes a right to that, so a second try has the session's role.
-func (b *setBatch) addWithRights(name string, value *string) {
+func (b setBatch) addWithRights(name string, value *string) {
 	s, otherwise := b.s, "none"
 	if role, has := s.settings.Get("role"); has && s.w.misfits == 1 {
 		otherwise = role
 	}
-	b.send()
-	s.run(sqlTakeRights, b.role, []byte(name), []byte(otherwise))
+	b.Send()
+	s.run(sqlTakeRights, b.Role(), []byte(name), []byte(otherwise))
 	b.add(name, value)
 	b.add("role", nil)
 }

@@ -1,11 +1,10 @@
 package relay
 
 import (
-	"encoding/hex"
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -13,10 +12,6 @@ import (
 
 // A role can be taken only by its name, which may have passed to another since the session took it. So its OID is read back with
 // the setting, and a backend refuses a namesake. The OID of a role from the startup packet is that of its first use on a primary.
-
-// takenRole begins an entry of Session.unknown, so that the OID is saved and handed over with that. The
-// setting, the role's name and the OID in hex follow, between spaces.
-const takenRole = "=" + followed
 
 // oidSuffix follows a setting's name in the delta, for the OID that has been read back.
 const oidSuffix = " oid"
@@ -26,25 +21,6 @@ var (
 	sqlTakeRole = session.Own(probe.TakeRole, exchange.OIDBool, exchange.OIDText, exchange.OIDBytea, exchange.OIDOID)
 )
 
-func isTakenRole(entry string) bool { return strings.HasPrefix(entry, takenRole) }
-
-// hasUnknown reports whether any of the session's settings is unknown.
-func (s *Session) hasUnknown() bool {
-	return slices.ContainsFunc(s.unknown, func(entry string) bool { return !isTakenRole(entry) })
-}
-
-// roleOID returns that of the role which the session has taken by a setting of identity, if it has that name and is known.
-func (s *Session) roleOID(setting, name string) string {
-	for _, entry := range s.unknown {
-		if of, rest, _ := strings.Cut(entry, " "); isTakenRole(of) && of[len(takenRole):] == setting {
-			if space := strings.LastIndexByte(rest, ' '); space >= 0 && rest[:space] == name {
-				return rest[space+1:]
-			}
-		}
-	}
-	return ""
-}
-
 // isOtherRole reports whether a setting's value names a role, other than the login's.
 func (s *Session) isOtherRole(setting, value string) bool {
 	return session.Identity(setting) && session.Valued(value) && value != "none" && value != s.class.User && !s.class.db.Analyzer().Builtin()
@@ -52,27 +28,26 @@ func (s *Session) isOtherRole(setting, value string) bool {
 
 // noteRole takes an OID as the server sends it, or none. held says that the session's backend keeps that role.
 func (s *Session) noteRole(setting, name string, oid []byte, held bool) {
-	start := takenRole + setting + " "
-	s.unknown = slices.DeleteFunc(s.unknown, func(entry string) bool { return strings.HasPrefix(entry, start) })
-	if len(oid) > 0 && s.isOtherRole(setting, name) {
-		s.unknown = append(s.unknown, start+name+" "+hex.EncodeToString(oid))
+	if !s.isOtherRole(setting, name) {
+		oid = nil
 	}
+	s.unknown.TakeRole(setting, name, oid)
 	if held {
-		s.backend.roles[slices.Index(identity[:], setting)] = s.roleOID(setting, name)
+		s.backend.roles[slices.Index(outline.Identity[:], setting)] = s.unknown.RoleOID(setting, name)
 	}
 }
 
 // readRoles follows the reading of the values.
 func (s *Session) readRoles(role exchange.Role) {
 	w := s.w
-	changed := w.delta.Has(session.Assigned, "role") || role == exchange.Epilogue && w.doubts.unnamed != noSettings
+	changed := w.delta.Has(session.Assigned, "role") || role == exchange.Epilogue && w.doubts.RanUnnamed()
 	if changed && !s.class.db.Analyzer().Builtin() {
 		s.run(sqlRoles, role).reads = exchange.RoleOIDs
 	}
 }
 
 func (s *Session) gotRoles(row *wire.Reader) {
-	for _, setting := range identity {
+	for _, setting := range outline.Identity {
 		s.w.delta.Read(setting+oidSuffix, new(string(row.Value())))
 	}
 }
@@ -87,15 +62,12 @@ func (s *Session) keepRole(setting, name string, held *session.Settings) {
 }
 
 // addRole is add for another role than the login's.
-func (b *setBatch) addRole(setting, name string) {
+func (b setBatch) addRole(setting, name string) {
 	s := b.s
-	var oid []byte
-	if known := s.roleOID(setting, name); known != "" {
-		oid = []byte(fromHex(known))
-	}
-	b.send()
-	e := s.run(sqlTakeRole, b.role, b.args[0], []byte(setting), []byte(name), oid)
-	if oid == nil && b.role == exchange.Prelude && !s.w.replica {
+	oid := s.unknown.RoleArgument(setting, name)
+	b.Send()
+	e := s.run(sqlTakeRole, b.Role(), b.Local(), []byte(setting), []byte(name), oid)
+	if oid == nil && b.Role() == exchange.Prelude && !s.w.replica {
 		e.reads, e.name = exchange.RoleTaken, setting
 	}
 }
@@ -109,11 +81,11 @@ func (s *Session) gotRoleTaken(setting string, oid []byte) {
 // doubtNamesakes has the prelude change the backend's role, if that only has the same name as the session's.
 func (s *Session) doubtNamesakes() {
 	b := s.backend
-	if s.pin != 0 || len(s.unknown) == 0 && b.roles == [len(identity)]string{} {
+	if s.pin != 0 || len(s.unknown) == 0 && b.roles == [len(outline.Identity)]string{} {
 		return
 	}
-	for i, setting := range identity {
-		if name, held := b.settings.Get(setting); held && b.roles[i] != s.roleOID(setting, name) {
+	for i, setting := range outline.Identity {
+		if name, held := b.settings.Get(setting); held && b.roles[i] != s.unknown.RoleOID(setting, name) {
 			b.settings.Set(setting, session.Blank)
 		}
 	}

@@ -17,12 +17,12 @@ import (
 func TestASuccessorKnowsThatNamesWereComputed(t *testing.T) {
 	w, c := sendInBlock(t, simpleQuery(insertRow))
 	w.want("the write", c.answer(), "")
-	c.s.w.doubts.starts = []string{"app."}
+	c.s.w.doubts.Inherit([]string{"app."})
 	c.checkpoint()
 	c.inherit()
 	c.inherit()
 	w.want("the commit", c.query("commit"), failure.CodeSerialization)
-	w.want("it may have made one", c.s.computedEarlier("app.x"), true)
+	w.want("it may have made one", c.s.unknown.MayHaveComputed("app.x"), true)
 }
 
 func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) {
@@ -68,7 +68,8 @@ func TestAMarkerDoesNotClearWhatMayHaveCommittedByItself(t *testing.T) {
 	c.s.Receive(simpleQuery("commit"))
 	w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
 	c.s.w.commit.Run(replay.Risk{Reach: replay.Itself})
-	c.s.w.blind, w.servers = true, nil
+	c.s.w.doubts.SetsBlindly()
+	w.servers = nil
 	c.checkpoint()
 	c.inherit()
 	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
@@ -147,7 +148,7 @@ func TestACommitWaitsToHearWhatFreeTextHasSet(t *testing.T) {
 	w, c := sendInBlock(t, simpleQuery(insertRow))
 	w.want("the write", c.answer(), "")
 	link := c.s.backend.link
-	c.s.w.doubts.unnamed, c.s.w.doubts.unnamedUnread = speltSettings, true
+	c.s.w.doubts.RunsUnnoted()
 	link.Pause()
 	c.s.Receive(slices.Concat(extendedRun(insertRow), runs("commit")))
 	w.wait(time.Second)

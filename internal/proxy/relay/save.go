@@ -172,10 +172,10 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 	}
 	p.Active, p.Cut, p.Lost, p.Untold, p.FailedBefore = true, p.Cut || w.oversized != nil, w.lost.Cause(), w.lost.Untold(), w.lost.FailedBefore()
 	p.Ran, p.Acted, p.Unmarked, p.Cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
-	p.SentWhole, p.Computed, p.ForgotDraws = w.sentWhole, w.doubts.starts, w.forgotDraws
+	p.SentWhole, p.Computed, p.ForgotDraws = w.sentWhole, w.doubts.Computed(), w.forgotDraws
 	s.kept.NoteTimes(&p.Times, new(s.waitSoFar()), w.HasBlock(), w.blockAt)
-	if p.MadeNames = w.madeEarlier.With(&w.delta); w.doubts.newList != "" {
-		p.MayMake = append(p.MayMake, w.doubts.newList)
+	if p.MadeNames = w.madeEarlier.With(&w.delta); w.doubts.NewList() != "" {
+		p.MayMake = append(p.MayMake, w.doubts.NewList())
 	}
 	if p.Drawn = w.delta.Advanced; len(w.drawn) > 0 {
 		p.Drawn = append(w.drawn[:len(w.drawn):len(w.drawn)], p.Drawn...)
@@ -221,7 +221,7 @@ func (s *Session) heldByProcess() *wire.Error {
 	case s.locks.Claim() != nil, s.locks.OwesUnlock(), s.locks.CountedOn():
 		return errHoldingLost(session.AdvisoryLocks)
 	case w == nil:
-	case w.opaque:
+	case w.doubts.Opaque():
 		return errHoldingLost(session.Unnamed)
 	default:
 		return w.lostOutOfSight(false)
@@ -285,7 +285,7 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 	switch w := s.w; {
 	case w.holdings.cursor != nil:
 		return errHoldingLost(session.HeldCursors)
-	case w.blind:
+	case w.doubts.Blind():
 		return errHoldingLost(session.Unnamed)
 	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.isNothing() && s.mayHaveAcquired():
 		return errHoldingLost(anyHoldings)

@@ -215,7 +215,7 @@ func (s *Session) differsInSettings() bool {
 		}
 	}
 	for name := range b.reuse.Defined() {
-		if s.lacks(name) {
+		if s.customs().Lacks(name) {
 			return true
 		}
 	}

@@ -39,7 +39,6 @@ var (
 	sqlBarrier           = session.Own(probe.Barrier)
 	sqlLimitTime         = session.Own(probe.LimitTime)
 	sqlLiftLimit         = session.Own(probe.LiftLimit)
-	sqlCopy              = session.Own(probe.Copy, exchange.OIDText, exchange.OIDText)
 	sqlCurrval           = session.Own(probe.Currval, exchange.OIDRegclass)
 	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, exchange.OIDRegclass)
 	sqlLastval           = session.Own(probe.Lastval)
@@ -203,7 +202,7 @@ func (s *Session) underPath(st *session.Statement, role exchange.Role) *session.
 	const most = 4096
 	key := ownVariant{st, s.backend.schemas}
 	if s.w.borrower != nil && (role == exchange.Support || role == exchange.Closing || role == exchange.Loan && s.w.executed) {
-		key.schemas = s.eager.schemas
+		key.schemas = s.eager.Schemas
 	}
 	if key.schemas == 0 || !bytes.HasPrefix(st.Text, []byte("select")) {
 		return st

@@ -124,7 +124,7 @@ func (s *Session) sequencesFor(stmts []effects.Statement) (text, doubted string)
 	if oid := s.sequences.Last(); oid != 0 && !s.class.db.Analyzer().HasSequence(oid) {
 		changed = append(changed, session.Lastval) // the server forgets it with its sequence
 	}
-	if w.opaque || s.pin == session.Unnamed {
+	if w.doubts.Opaque() || s.pin == session.Unnamed {
 		return w.values.Lent() + ",", "" // only the backend knows
 	}
 	text = w.values.Lent() + s.sequences.Text(slices.Concat(changed, w.delta.Advanced))
@@ -220,7 +220,7 @@ func (s *Session) noteBoundDraws(st *effects.Statement, bind []byte) {
 
 // mayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (s *Session) mayDrawUnseen(st *effects.Statement) bool {
-	attached := s.backend != nil && s.backend.triggers.attached != noSettings // a temporary view may hide a table
+	attached := s.backend != nil && s.backend.triggers.Attached() // a temporary view may hide a table
 	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || attached) && !effects.IsBare(st) && s.unseen(st)
 }
 

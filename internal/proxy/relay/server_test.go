@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -323,7 +324,7 @@ func (s *server) execute(p bound) bool {
 		}
 	case s.tell(text):
 		return text != tellByError
-	case strings.HasPrefix(text, string(sqlSetASCII[1].Text)):
+	case strings.HasPrefix(text, probe.Set(1, true)):
 		for i := 1; i < len(p.args); i += 2 {
 			into := s.changed
 			if p.args[0][0] != 0 {
@@ -331,7 +332,7 @@ func (s *server) execute(p bound) bool {
 			}
 			into[string(p.args[i])] = string(p.args[i+1])
 		}
-	case text == string(sqlGet[1].Text):
+	case text == string(setbatch.SQLGet(1).Text):
 		row(s.setting(string(p.args[0])))
 	case text == readTenant:
 		row(s.setting("app.tenant"))

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
+	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/proof"
@@ -42,7 +44,7 @@ type Session struct {
 
 	startup    session.Settings // what RESET returns to
 	settings   session.Settings // as of the last transaction's end
-	eager      eagerSettings
+	eager      eager.Settings
 	told       *session.Parameters // nil until the client has been greeted
 	greeted    *session.Parameters // what it was told then
 	statements session.Statements
@@ -77,7 +79,7 @@ type Session struct {
 	promptChecks uint8 // how many of its next schema checks may not be put off
 	migrating    bool  // its last transaction changed the schema
 
-	unknown        []string // those of its custom settings that it may or may not have made; see also anyRest
+	unknown        custom.Unknown
 	codeRuns       reloads.Heeded
 	privateBackend *Backend // the last that it has made unfit for others
 	hiddenOn       *Backend // the one that has run all of its code that can make any setting, if one has

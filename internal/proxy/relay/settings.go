@@ -3,63 +3,29 @@ package relay
 import (
 	"slices"
 	"strings"
-	"time"
 
-	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
-// A backend gets all of its session's settings. If those are very many, a statement that runs no code of a user's gets only
-// the custom ones that it names, or that any object of the database reads. A backend never keeps another session's value.
-
-// eagerSettings is the settings that a backend must have for any statement.
-type eagerSettings struct {
-	session.Settings
-	analyzer    *effects.Analyzer // by whose word the others can wait
-	idleTimeout time.Duration
-	context     uint64 // identifies those that can affect how text is parsed
-	planned     uint64 // and those that a plan may hold
-	storing     uint64 // see hashStoring
-	aspects     reuse.Aspects
-	agreed      uint64 // identifies a backend's parameters and the client's that differed only by these
-	schemas     uint32 // identifies the search path, as far as it names schemas that exist
-	isolation   effects.Isolation
-}
-
-func (s *Session) eagerSettings() *eagerSettings {
-	if a := s.class.db.Analyzer(); s.eager.analyzer != a {
-		idle := s.idleTimeout()
-		eager := s.settings.Only(func(name string) bool {
-			if name == control.IdleSessionTimeout {
-				return idle == 0 // the proxy keeps a valid one, and a backend must not
-			}
-			return !strings.Contains(name, ".") || !a.Inert(name)
-		})
-		eager.Pack()
-		// The server plans a statement again if the path leads to other schemas than
-		// last time. So sessions share statements when theirs lead to the same.
-		parsing, schemas := eager.Only(outline.AffectsParsing), uint64(0)
-		if path, has := parsing.Get("search_path"); has {
-			path = a.KnownSchemas(path)
-			parsing.Set("search_path", path)
-			schemas = session.HashPair("search_path", path)
-		}
-		s.eager = eagerSettings{Settings: eager, analyzer: a, idleTimeout: idle, context: parsing.Hash(), planned: hashPlanned(&eager, a), aspects: reuse.HashAspects(&eager, a), schemas: uint32(schemas)}
-		s.eager.storing = hashStoring(&eager)
-		if level, has := eager.Get("default_transaction_isolation"); has && block.IsSnapshot(level) {
-			s.eager.isolation = effects.Snapshot
-		} else if has {
-			s.eager.isolation = effects.ReadCommitted
-		}
+// eagerSettings returns those that a backend must have for any statement.
+func (s *Session) eagerSettings() *eager.Settings {
+	if a := s.class.db.Analyzer(); s.eager.Analyzer != a {
+		s.eager.Of(&s.settings, a, s.idleTimeout())
 	}
 	return &s.eager
+}
+
+// replaceSettings gives the session others altogether.
+func (s *Session) replaceSettings(others session.Settings) {
+	s.settings = others
+	s.eager.Outdate()
 }
 
 // followSavepoint keeps the changes in step with a savepoint command that has
@@ -92,11 +58,12 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 		name, known := s.outline().SettingName(set, bind)
 		switch {
 		case !known:
-			w.flags, w.blind = w.flags|effects.Opaque, true
+			w.flags |= effects.Opaque
+			w.doubts.SetsBlindly()
 		case name == "transaction_isolation":
 			w.snapshot = w.snapshot || st.Isolation != effects.ReadCommitted
 		case name == "seed":
-			w.opaque = true
+			w.doubts.LoseTrack()
 		case name == "synchronous_commit":
 			w.commit.Run(replay.Risk{Barrier: st.Flags&effects.Writes != 0})
 			fallthrough
@@ -120,7 +87,7 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 			} else if set.Local {
 				w.delta.Add(kind, name)
 			} else {
-				s.assign(name, set.Reset)
+				s.customs().Assign(name, set.Reset)
 			}
 			if !set.Local && !st.IsSet && (st.RunsCode || !st.SetsSure || set.MayBeNull || outline.ResetsInCode(set, bind)) {
 				s.noteSetByCode(name)
@@ -259,31 +226,26 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 func (s *Session) readSettings(role exchange.Role) {
 	names := s.r.names[:0]
 	for c := range s.w.delta.Each(session.Assigned) {
-		if !privileged(c.Name) {
+		if !outline.Privileged(c.Name) {
 			names = append(names, c.Name)
 		}
 	}
 	if role == exchange.Epilogue {
-		names = s.appendUnsure(names)
+		names = s.customs().AppendUnsure(names)
 	}
 	s.r.names = names
-	s.readValues(names, role)
+	setbatch.Read((*sender)(s), names, role)
 	s.readRoles(role)
 	if s.readSources(role); role == exchange.Epilogue {
-		s.readUnnamed(role)
+		s.customs().ReadUnnamed(role)
 	}
 	for c := range s.w.delta.Each(session.Assigned) {
-		if privileged(c.Name) && role == exchange.Epilogue {
+		if outline.Privileged(c.Name) && role == exchange.Epilogue {
 			s.set("session_authorization", nil, true, role)
 			s.set("role", nil, true, role)
 			s.readPrivileged(c.Name)
 		}
 	}
-}
-
-// privileged reports whether a role that the session has since taken may be unable to read a setting.
-func privileged(name string) bool {
-	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
 }
 
 // keepChanges makes a committed transaction's changes the session's. held is
@@ -296,7 +258,7 @@ func (s *Session) keepChanges(held *session.Settings) {
 			value, _ := s.settings.Get(c.Name)
 			held.Set(c.Name, value)
 		case session.ResetAll:
-			s.resetTo(s.settings.Only(session.Identity))
+			s.customs().ResetTo(s.settings.Only(session.Identity))
 			*held = held.Only(session.Identity)
 		case session.Assigned:
 			s.keepSetting(c.Name, held)
@@ -320,7 +282,7 @@ func (s *Session) dropSetting(name string, held *session.Settings) {
 		s.settings.Set(name, first)
 	}
 	held.Delete(name)
-	s.eager = eagerSettings{}
+	s.eager.Outdate()
 }
 
 func (s *Session) keepSetting(name string, held *session.Settings) {
@@ -332,8 +294,8 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 	if fate := s.w.delta.Fate(name); value == nil || fate == session.Skipped || fate == session.Doubted {
 		return // a conditional change that did not happen, or may not have
 	}
-	if a := s.eager.analyzer; a != nil && !a.Inert(name) {
-		s.eager = eagerSettings{}
+	if a := s.eager.Analyzer; a != nil && !a.Inert(name) {
+		s.eager.Outdate()
 	}
 	if session.Identity(name) {
 		s.keepRole(name, *value, held)
@@ -341,12 +303,5 @@ func (s *Session) keepSetting(name string, held *session.Settings) {
 	exact := s.exactValue(name, *value)
 	if held.Set(name, exact); session.Lasting(name) {
 		s.settings.Set(name, exact)
-	}
-}
-
-// assign notes a change that may outlast the transaction. A custom setting stays the session's own after a RESET, as ”.
-func (s *Session) assign(name string, reset bool) {
-	if s.w.delta.Add(session.Assigned, name); !strings.Contains(name, ".") && !session.Identity(name) && !s.startup.Has(name) {
-		s.w.delta.NoteReset(name, reset)
 	}
 }

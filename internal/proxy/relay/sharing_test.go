@@ -32,7 +32,7 @@ func TestSessionsShareAStatementUnlessItCouldMeanSomethingElse(t *testing.T) {
 		w := newSimulation(t, 1, 4)
 		first, second := w.newClient(), w.newClient()
 		second.s.settings.Set(test.setting, "other")
-		second.s.eager = eagerSettings{}
+		second.s.eager.Outdate()
 		w.want(fmt.Sprint(test), first.prepare(test.text) == second.prepare(test.text), test.shared)
 	}
 }
@@ -104,7 +104,7 @@ func TestACopyIsReplacedOnlyForSettingsThatItsPlanMayHold(t *testing.T) {
 			return b.statements[alias].since != mark
 		}
 		second.s.settings.Set(setting, "1000")
-		second.s.eager = eagerSettings{}
+		second.s.eager.Outdate()
 		w.want(setting+" has it replaced", replaces(), replaced)
 		w.want(setting+" has it replaced again", replaces(), false)
 	}
@@ -119,7 +119,7 @@ func TestNoReadCountsOnAParseThatMayBeSkipped(t *testing.T) {
 	b := w.relay.backends[len(w.relay.backends)-1]
 	for _, c := range []simpleClient{first, second} {
 		c.s.settings.Set("work_mem", "1000")
-		c.s.eager = eagerSettings{}
+		c.s.eager.Outdate()
 	}
 	had := b.statements[alias].planning
 	first.s.Receive(encode(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))

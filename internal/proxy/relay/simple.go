@@ -64,7 +64,7 @@ func (s *Session) alone(st *effects.Statement) bool {
 		s.w.values.Keeps() ||
 		s.locks.MayBeLockStatement(st) || s.cursors != nil && (st.Fetches || st.IsCursor || st.Flags == effects.PrimaryOnly|effects.Holds) ||
 		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
-		s.maySkipNew(st) || // its neighbours could keep it from having a marker
+		s.customs().MaySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
@@ -196,7 +196,7 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return false
 	}
-	return flags&markable != 0 || w.avoid.Distrusted() || s.undoesStartup(st) || s.needsMarker(stmts)
+	return flags&markable != 0 || w.avoid.Distrusted() || s.undoesStartup(st) || s.customs().NeedsMarker(stmts)
 }
 
 // failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.

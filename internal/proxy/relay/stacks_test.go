@@ -18,7 +18,7 @@ func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
 		c := w.newClient()
 		if i%3 == 2 {
 			c.s.settings.Set("transform_null_equals", fmt.Sprint(i)) // so it has a copy of its own
-			c.s.eager = eagerSettings{}
+			c.s.eager.Outdate()
 		}
 		c.prepare(readCount)
 		clients = append(clients, c)

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/script"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -75,7 +76,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 		return st
 	}
 	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.Changes()
-	context := st.Parsed.ParseHash + s.eagerSettings().context
+	context := st.Parsed.ParseHash + s.eagerSettings().Context
 	if s.w.delta.Touches(outline.AffectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
 		s.readsClockWhenParsed(st) {
 		s.r.serial++
@@ -111,8 +112,8 @@ func (s *Session) immaterial(st *session.Statement) (hash uint64) {
 		}
 	}
 	// The server checks privileges at each run. It would plan again for a role that has policies, or a schema, of its own.
-	for _, name := range identity {
-		if role, has := eager.Get(name); has && !st.Query.Statements[0].Secured && eager.analyzer.KnownSchemas(`"`+role+`"`) == "" {
+	for _, name := range outline.Identity {
+		if role, has := eager.Get(name); has && !st.Query.Statements[0].Secured && eager.Analyzer.KnownSchemas(`"`+role+`"`) == "" {
 			add(name)
 		}
 	}
@@ -180,7 +181,7 @@ func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role
 	}
 	swapped := s.parseSettingsOf(st, role)
 	for _, name := range swapped {
-		s.run(sqlCopy, exchange.Support, []byte(keptPrefix+name), []byte(name))
+		s.run(setbatch.SQLCopy, exchange.Support, []byte(keptPrefix+name), []byte(name))
 		s.set(name, parsedUnder(st, name), true, exchange.Support)
 	}
 	var e *expect
@@ -194,7 +195,7 @@ func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role
 	}
 	e.st, e.name = st, name
 	for _, name := range swapped {
-		s.run(sqlCopy, exchange.Support, []byte(name), []byte(keptPrefix+name))
+		s.run(setbatch.SQLCopy, exchange.Support, []byte(name), []byte(keptPrefix+name))
 	}
 }
 
@@ -295,7 +296,7 @@ func (s *Session) asRunNow(st *session.Statement) *session.Statement {
 	case s.parsesUnseen():
 		now = 0
 	case s.quietChanges(st) != nil, st.Loose && embeds(st.Query):
-		now += s.eager.context + 1
+		now += s.eager.Context + 1
 	case now == st.Parsed.ParseHash:
 		return st
 	}

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/catchup"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/ring"
@@ -156,7 +157,7 @@ type pools struct {
 	stacks      []*Backend // that have had several users
 	catchup     catchup.Reads[staleRead]
 	unshown     []waiter // for the primary to show what they have seen
-	readUnset   []string // custom settings that sessions have read without making them
+	readers     custom.Readers
 	lingering   []lingering
 
 	pinned     int

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -55,7 +56,7 @@ func (s *Session) noteSteering(stmts []effects.Statement, bind []byte, inSight b
 		for _, set := range st.Sets {
 			w.resets = w.resets || set.Reset || set.Resets
 			name, _ := s.outline().SettingName(set, bind)
-			if w.becomes = w.becomes || slices.Contains(identity[:], name) && !set.Reset; set.ValueParam != 0 && len(bind) > 0 && effects.Steers(name) {
+			if w.becomes = w.becomes || slices.Contains(outline.Identity[:], name) && !set.Reset; set.ValueParam != 0 && len(bind) > 0 && effects.Steers(name) {
 				value, _ := exchange.BoundValue(bind, set.ValueParam)
 				words += " " + string(value)
 			}
@@ -69,7 +70,7 @@ func (s *Session) noteSteering(stmts []effects.Statement, bind []byte, inSight b
 // sight returns the words by which the session's next statement is analysed. One that keeps its backend anyway has none.
 func (s *Session) sight() string {
 	w, db := s.w, s.class.db
-	if s.pin == session.Unnamed || w.opaque || w.blind || w.typed {
+	if s.pin == session.Unnamed || w.doubts.Opaque() || w.doubts.Blind() || w.typed {
 		return ""
 	}
 	login, known := s.class.loginValue("search_path")
@@ -79,8 +80,8 @@ func (s *Session) sight() string {
 		login, known = db.Analyzer().ServerPath(hash)
 	}
 	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, s.class.logins.latest.Renamed, login, s.searchPath(), w.spelt}
-	otherRole := slices.ContainsFunc(identity[:], s.settings.Has)
-	if otherRole || w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }) {
+	otherRole := slices.ContainsFunc(outline.Identity[:], s.settings.Has)
+	if otherRole || w.delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
 	}
 	loginRole, _ := s.class.loginValue("role")
@@ -90,7 +91,7 @@ func (s *Session) sight() string {
 	if !known || w.anywhere || w.spelt == "" && w.delta.Touches(effects.Steers) || otherRole && s.mayFollowUser(login) {
 		words = append(words[:1], effects.Anywhere)
 	}
-	for _, name := range identity {
+	for _, name := range outline.Identity {
 		own, _ := s.settings.Get(name)
 		first, _ := s.class.loginValue(name)
 		words = append(words, own, first)

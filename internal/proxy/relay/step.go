@@ -60,7 +60,7 @@ func (s *Session) take(next step) bool {
 // restart has the transaction begin again, on a backend that meets more reuse.Needs.
 func (s *Session) restart(more reuse.Needs) {
 	w := s.w
-	w.foreseen = false // so that the checks find the same needs again after a wait
+	w.doubts.ForeseeAgain()
 	if w.started && !s.caughtUp() {
 		return
 	}

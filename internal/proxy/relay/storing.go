@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/bounded"
-	"holdfast/internal/proxy/session"
+	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/shared/probe"
 )
 
@@ -17,23 +17,11 @@ type storingKey struct {
 	own      uint64
 }
 
-func isStoring(name string) bool { return name == "" || slices.Contains(probe.StoringSettings, name) }
-
-// hashStoring identifies a session's own values.
-func hashStoring(settings *session.Settings) (hash uint64) {
-	for name, value := range settings.All() {
-		if isStoring(name) {
-			hash += session.HashPair(name, value)
-		}
-	}
-	return hash | 1
-}
-
 // factsForHash returns what must be asked to know it.
 func (s *Session) factsForHash() probe.Facts {
 	w, b := s.w, s.backend
-	if b.storing.own = s.eagerSettings().storing; s.pin != 0 || w.stale || w.recovered || w.flags&lasting != 0 ||
-		len(w.doubts.starts) > 0 || b.reuse.MayHaveAnySetting() || w.delta.Touches(isStoring) {
+	if b.storing.own = s.eagerSettings().Storing; s.pin != 0 || w.stale || w.recovered || w.flags&lasting != 0 ||
+		len(w.doubts.Computed()) > 0 || b.reuse.MayHaveAnySetting() || w.delta.Touches(eager.IsStoring) {
 		b.storing.own = 0
 	}
 	if b.storingHash = s.class.storingHashes[b.storing]; b.storingHash != nil {

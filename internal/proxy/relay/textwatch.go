@@ -50,7 +50,7 @@ type textBaseline struct {
 // If they only may meet a trigger or a view that no catalog has, lasting spares each of them the questions.
 func (t *textWatch) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
 	w, b, a := s.w, s.backend, s.class.db.Analyzer()
-	if s.pin == session.Unnamed || w.opaque || effects.AnyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
+	if s.pin == session.Unnamed || w.doubts.Opaque() || effects.AnyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
 		return
 	}
 	unchecked := (t.owed || t.lasting) && t.sown
@@ -87,9 +87,9 @@ func (t *textWatch) noteRun(st *effects.Statement, hidden bool) {
 // ask sends the questions, if they are owed, and reports whether it has. Nothing of the client's may follow until they are answered.
 func (t *textWatch) ask(s *Session, role exchange.Role, ending bool) bool {
 	switch w := s.w; {
-	case !t.owed && (!ending || !t.lasting), s.pin == session.Unnamed, w.opaque:
+	case !t.owed && (!ending || !t.lasting), s.pin == session.Unnamed, w.doubts.Opaque():
 	case !t.offered, w.flags&effects.Opaque != 0, !s.class.db.Analyzer().ListsSettings():
-		w.opaque = true
+		w.doubts.LoseTrack()
 	default:
 		s.run(sqlModules, role).reads = exchange.ModulesAfterText
 		s.run(sqlSample, role).reads = exchange.SeedSampled
@@ -137,7 +137,9 @@ func (t *textWatch) read(s *Session, answer exchange.Reading, row *wire.Reader) 
 		base.prefixes, base.asOf = strings.Fields(string(row.Value())), a.Version()
 	case exchange.ModulesAfterText:
 		for prefix := range strings.FieldsSeq(string(row.Value())) {
-			w.opaque = w.opaque || t.sown && !t.installs && !slices.Contains(base.prefixes, prefix) && !a.Installs(prefix)
+			if t.sown && !t.installs && !slices.Contains(base.prefixes, prefix) && !a.Installs(prefix) {
+				w.doubts.LoseTrack()
+			}
 		}
 	}
 }
@@ -163,5 +165,5 @@ func (t *textWatch) gotSample(s *Session, row *wire.Reader) {
 	case seed.Spoilt:
 		s.doom.Seal(failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set"))
 	}
-	w.opaque = true
+	w.doubts.LoseTrack()
 }

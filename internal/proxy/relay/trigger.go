@@ -33,8 +33,8 @@ func (s *Session) takePrivateClass() bool {
 	c.private, c.logins = new(s.startup.Only(func(name string) bool { return !keptHere(name) })), classLogins{latest: shared.logins.latest}
 	c.sessions++
 	shared.leave(r.now)
-	s.class, s.startup, s.eager = c, s.startup.Only(keptHere), eagerSettings{}
-	s.settings = s.startup.Clone()
+	s.class, s.startup = c, s.startup.Only(keptHere)
+	s.replaceSettings(s.startup.Clone())
 	s.setPin(session.Unnamed)
 	return true
 }

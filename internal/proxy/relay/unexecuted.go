@@ -18,25 +18,22 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 	if len(stmts) != 1 || effects.IsBare(&stmts[0]) || s.w.skips(&stmts[0]) {
 		return
 	}
-	w, st, portal := s.w, &stmts[0], wire.Body(bind)
+	st, portal := &stmts[0], wire.Body(bind)
 	if body := s.executes(st); body != nil {
 		st, bind = &body[0], nil
 	}
 	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.Analyzer().Builtin() || outline.ExecutesNext(portal.String(), rest) {
 		return
 	}
-	for _, set := range st.Sets {
-		name, _ := s.outline().SettingName(set, bind)
-		s.class.db.noteUsedName(name)
-	}
-	w.doubts.unnamed, w.doubts.unnamedUnread = max(w.doubts.unnamed, speltSettings), true
-	s.backend.reuse.Soil(&s.user)
+	s.customs().NoteUnexecuted(st, bind)
 }
 
 // noteFetchedPortals follows a statement that may run one. What cannot be read back stays with the backend.
 func (w *work) noteFetchedPortals() {
 	for _, p := range w.portals.named {
-		w.opaque = w.opaque || effects.AnyOf(p.query.Statements, effects.Opaque)
+		if effects.AnyOf(p.query.Statements, effects.Opaque) {
+			w.doubts.LoseTrack()
+		}
 	}
 }
 

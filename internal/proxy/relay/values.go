@@ -158,7 +158,7 @@ func (s *Session) knownPath() string {
 	switch {
 	case w.delta.Touches(outline.IsPath) || s.mayHaveOwnObjects():
 		return ""
-	case hasRole, slices.ContainsFunc(identity[:], s.settings.Has), w.delta.Touches(func(name string) bool { return slices.Contains(identity[:], name) }):
+	case hasRole, slices.ContainsFunc(outline.Identity[:], s.settings.Has), w.delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }):
 		return path
 	}
 	return strings.ReplaceAll(path, "$user", s.class.User)

@@ -22,7 +22,7 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 	if shape.Name(q.Names); shape.Tables() == 0 {
 		return
 	}
-	key := shape.Tables() + uint64(s.eagerSettings().schemas)<<8 + session.HashPair("verb", q.Shape[:min(1, len(q.Shape))])
+	key := shape.Tables() + uint64(s.eagerSettings().Schemas)<<8 + session.HashPair("verb", q.Shape[:min(1, len(q.Shape))])
 	c.samples.Count(key, c.db.Analyzer().Version(), func() *warm.Sample {
 		if st == nil {
 			st, values = &session.Statement{Text: s.w.Script.Text(), Types: []byte{0, 0}}, make([]byte, 6)
@@ -31,7 +31,7 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.Analyzer().Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(outline.AffectsParsing) {
 			return nil
 		}
-		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), identity[:], c.db.Analyzer().Version())
+		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), outline.Identity[:], c.db.Analyzer().Version())
 	})
 }
 

@@ -15,7 +15,7 @@ func TestAnOverlongSettingNameIsRefusedAndForgotten(t *testing.T) {
 		c := w.newClient()
 		name := "app" + strings.Repeat(".part", longestSettingName/5+1)
 		w.want(form, c.query(fmt.Sprintf(form, name)), "54000")
-		w.want("the names that are kept", len(w.relay.readUnset)+len(c.s.class.db.readNames), 0)
+		w.want("the names that are kept", w.relay.readers.Len()+c.s.class.db.names.Len(), 0)
 		w.want("the next request", c.query(readCount), "")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/exposure"
@@ -122,7 +123,7 @@ type attempt struct {
 	routing
 	train
 	pipeline
-	doubts doubts
+	doubts custom.Doubts
 	proof  proof.Read
 	quarantine
 	reads    blockread.Block
@@ -152,11 +153,8 @@ type attempt struct {
 	before         risks         // as they were before the latest Query
 	query          *effects.Query
 	executed       bool               // a statement has been bound
-	foreseen       bool               // its backend has been checked against the settings that it may yet read
 	snapshotTaken  bool               // by a statement, so that a query of the proxy's changes nothing
 	snapshot       bool               // it is repeatable read or serializable
-	blind          bool               // it may change a setting whose name is not known, which matters once it commits
-	opaque         bool               // a statement that is not understood has succeeded
 	borrower       *effects.Statement // the statement whose settings were set in its own transaction, if any
 	delta          session.Delta
 	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit

@@ -68,3 +68,27 @@ func ReadsComputed(st *effects.Statement, starts []string) bool {
 
 // IsPath reports whether a setting may be the search path. An empty name stands for any.
 func IsPath(name string) bool { return name == "search_path" || name == "" }
+
+// Identity is the settings that decide which others may be changed, in the order in which they are set.
+var Identity = [...]string{"session_authorization", "role"}
+
+// Privileged reports whether a role that the session has since taken may be unable to read a setting.
+func Privileged(name string) bool {
+	return name == "dynamic_library_path" || name == "extension_control_path" || name == "session_preload_libraries"
+}
+
+// realEndings are those of the real settings of PostgreSQL and of well-known modules.
+var realEndings = strings.Fields(`_cost _fraction _multiplier _factor _rate _bias geqo_seed vacuum_cost_delay similarity_threshold similarity_limit`)
+
+// IsReal reports whether a setting has such an ending.
+func IsReal(name string) bool {
+	return slices.ContainsFunc(realEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
+}
+
+// MayBeReal is false for a custom setting, which is text.
+func (t *Txn) MayBeReal(name string) bool {
+	if strings.Contains(name, ".") {
+		return t.Analyzer.OfModule(name)
+	}
+	return IsReal(name)
+}

@@ -1,13 +1,11 @@
-package relay
+package custom
 
 import (
 	"slices"
 
-	"holdfast/internal/proxy/pool"
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -24,15 +22,15 @@ type unaskedRead struct {
 }
 
 // unaskedReads returns those of some statements, and has the names that they read asked for from now on.
-func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []unaskedRead) {
-	db, t := s.class.db, &s.backend.triggers
-	asked, hid := s.askedNames()
+func (c *Scope) unaskedReads(stmts []effects.Statement, bind []byte) (reads []unaskedRead) {
+	t := c.Triggers
+	asked, hid := c.askedNames()
 	for i := range stmts {
 		st := &stmts[i]
 		runs := st.Kind != effects.Prepare && (bind == nil || len(bind) > 0 || st.Shows)
-		for _, get := range t.getsOf(st, s.w) {
-			name, known := s.outline().SettingName(get, bind)
-			foreign := !get.Lenient && !t.by.IsFreeFor(&s.user)
+		for _, get := range t.getsOf(st, c.Request) {
+			name, known := c.SettingName(get, bind)
+			foreign := !get.Lenient && !t.by.IsFreeFor(c.User)
 			if get.Computed || !known {
 				if runs && !st.Splices && (hid || foreign) { // what free text reads cannot be told in any case
 					reads = append(reads, unaskedRead{own: hid})
@@ -42,10 +40,10 @@ func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []
 			if !outline.IsCustom(name) {
 				continue
 			}
-			db.noteUsedName(name)
+			c.DB.noteUsedName(name)
 			own := hid && !slices.Contains(asked, name)
-			if _, configured := db.config.Values()[name]; runs && (own || foreign && !t.accountsFor(name, s)) &&
-				!configured && s.lacks(name) && !setsSurely(stmts[:i], name) && !s.beginsBySetting(stmts, i, bind, name) {
+			if _, configured := c.Pool.Configured(name); runs && (own || foreign && !t.accountsFor(name, c.User)) &&
+				!configured && c.Lacks(name) && !setsSurely(stmts[:i], name) && !c.Request.BeginsBySetting(stmts, i, bind, name) {
 				reads = append(reads, unaskedRead{name, own})
 			}
 		}
@@ -53,69 +51,77 @@ func (s *Session) unaskedReads(stmts []effects.Statement, bind []byte) (reads []
 	return reads
 }
 
-// checkUnnamed refuses those that the backend cannot be asked about, or finds the transaction another.
-func (s *Session) checkUnnamed(stmts []effects.Statement, bind []byte) step {
-	w, home := s.w, s.hiddenOn
-	for _, read := range s.unaskedReads(stmts, bind) {
-		askable := read.name != "" && (!w.HasBlock() || w.queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
+// Home is where the one backend is that has run all of the session's hidden code.
+type Home uint8
+
+const (
+	Gone Home = iota // or there have been several
+	Here
+	Elsewhere
+)
+
+// CheckUnnamed refuses those that the backend cannot be asked about, or finds the transaction another.
+// It may return the refusal for a transaction that needs a backend which has run no other session's code.
+func (c *Scope) CheckUnnamed(stmts []effects.Statement, bind []byte, home Home) (_ reuse.Verdict, needsFresh *wire.Error) {
+	for _, read := range c.unaskedReads(stmts, bind) {
+		askable := read.name != "" && (!c.Block || c.Queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
 		switch {
-		case askable && (!read.own || s.backend == home):
+		case askable && (!read.own || home == Here):
 		case !read.own:
-			return stepOf(s.needing().NeedsFreshBackend(errMadeByAnother))
-		case askable && w.replica && home != nil && home.State < pool.Closing:
-			return step{kind: restartAsWrite}
+			return reuse.Verdict{}, errMadeByAnother
+		case askable && c.Replica && home == Elsewhere:
+			return reuse.Verdict{Do: reuse.RunOnPrimary}, nil
 		default:
-			return refuseWith(errMadeUnseen(read.name))
+			return reuse.Refuse(errMadeUnseen(read.name)), nil
 		}
 	}
-	return step{}
+	return reuse.Verdict{}, nil
 }
 
-// askUnnamed asks about the others, once the backend has the session's state.
-func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
-	w, b := s.w, s.backend
-	if w.Status() == wire.Failed || s.hiddenOn != b && b.triggers.by.IsFreeFor(&s.user) {
-		return step{}
+// AskUnnamed asks about the others, once the backend has the session's state.
+// It may return names, which must be read first. stacked says that other requests share the backend.
+func (c *Scope) AskUnnamed(stmts []effects.Statement, bind []byte, home Home, stacked bool) (_ reuse.Verdict, ask []string) {
+	if c.Failed || home != Here && c.Triggers.by.IsFreeFor(c.User) {
+		return reuse.Verdict{}, nil
 	}
 	var unread []string
 	values := map[unaskedRead]*string{}
-	for _, read := range s.unaskedReads(stmts, bind) {
+	for _, read := range c.unaskedReads(stmts, bind) {
 		if _, taken := values[read]; taken {
 			continue
 		}
-		value, has := w.delta.Take(read.name)
+		value, has := c.Delta.Take(read.name)
 		if values[read] = value; !has {
 			unread = append(unread, read.name)
 		}
 	}
 	switch {
 	case len(values) == 0:
-		return step{}
-	case w.seat != placing.Alone || w.joined > 0:
-		return step{kind: restartUnstacked}
+		return reuse.Verdict{}, nil
+	case stacked:
+		return reuse.Verdict{Do: reuse.RunAlone}, nil
 	case unread != nil:
-		s.runAheadOf(stmts, func(role exchange.Role) { s.readValues(namesOf(values), role) })
-		return waitUntil(forReplies)
+		return reuse.Verdict{Do: reuse.AwaitReplies}, namesOf(values)
 	}
 	var emptied []string
 	for read, value := range values {
 		switch {
 		case value == nil:
-			s.addAsked(read.name)
+			c.addAsked(read.name)
 		case *value != "": // the backend keeps no value of another session's
 			continue
 		case read.own:
 			emptied = append(emptied, read.name)
 			fallthrough
 		default:
-			b.reuse.Define(read.name)
+			c.Backend.Define(read.name)
 		}
-		b.triggers.asked = outline.SortedUnion(b.triggers.asked, []string{read.name})
+		c.Triggers.asked = outline.SortedUnion(c.Triggers.asked, []string{read.name})
 	}
 	if emptied != nil {
-		return refuseWith(errMadeUnseen(slices.Min(emptied)))
+		return reuse.Refuse(errMadeUnseen(slices.Min(emptied))), nil
 	}
-	return s.checkNames(stmts, bind)
+	return c.CheckNames(stmts, bind), nil
 }
 
 func namesOf(reads map[unaskedRead]*string) (names []string) {
@@ -124,19 +130,6 @@ func namesOf(reads map[unaskedRead]*string) (names []string) {
 	}
 	slices.Sort(names)
 	return names
-}
-
-// beginsBySetting reports whether a statement gives the setting a value before it reads it.
-func (s *Session) beginsBySetting(stmts []effects.Statement, i int, bind []byte, name string) bool {
-	switch c := &s.w.Script; {
-	case !slices.ContainsFunc(stmts[i].Sets, func(set effects.Setting) bool { return set.Name == name }):
-		return false
-	case bind != nil:
-		return s.w.executing != nil && effects.BeginsBySetting(boundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
-	default:
-		return c.Active() && c.Sets() == nil && c.Next()+i < len(c.Query().Statements) && &stmts[i] == &c.Query().Statements[c.Next()+i] &&
-			effects.BeginsBySetting(s.statementText(c.Next()+i), name, s.told.Lexing)
-	}
 }
 
 var errMadeByAnother = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "cannot tell whether a setting is unset or empty")),

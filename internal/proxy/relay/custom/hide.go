@@ -1,0 +1,39 @@
+package custom
+
+import (
+	"slices"
+	"strings"
+
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+)
+
+// A statement that computes a setting's name may read any that its backend knows, so sessions with different
+// settings would each need a backend of their own. In the client's text the call is rewritten instead, and is lent
+// the names to give NULL for. With none it does what it did.
+
+var sqlHide = session.Own(probe.Hide, exchange.OIDText)
+
+// mayHide reports whether the list can hold a name.
+func (c *Scope) mayHide(name string) bool {
+	return name != reuse.AnyName && effects.IsASCII(name) && !strings.Contains(name, ",") && c.Analyzer.MayHide(name)
+}
+
+// LendHidden comes ahead of statements that have been rewritten to read the list.
+func (c *Scope) LendHidden(stmts []effects.Statement, bind []byte) {
+	var names []string
+	if c.Request.Hides(stmts, bind) && !c.backendKnowsBest() {
+		for name := range c.Backend.Defined() {
+			if c.Lacks(name) && c.mayHide(name) && c.reads(&stmts[0], name, bind) {
+				names = append(names, name)
+			}
+		}
+		slices.Sort(names) // so that a run can be repeated
+	}
+	if c.Doubts.hiding = c.Doubts.hiding || names != nil; c.Doubts.hiding { // a list lasts as long as the transaction
+		c.Sender.Run(sqlHide, exchange.Support, append([]byte{}, strings.Join(names, ",")...))
+	}
+}
