@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -46,9 +47,8 @@ func (s *Session) reset() {
 	w.basis.Restart()
 	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
-	if w.portals = w.startPortal; s.cursors != nil {
-		s.cursors.now = s.cursors.start
-	}
+	w.portals = w.startPortal
+	s.cursors.Rewind()
 	w.rewindValues()
 	w.journal.Rewind()
 	s.statements.Undo(0)
@@ -145,7 +145,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		return
 	}
 	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.doubts.Opaque() || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
-		s.doom.Seal(cmp.Or(s.lostState(), errHoldingLost(session.AdvisoryLocks)))
+		s.doom.Seal(cmp.Or(s.lostState(), leftover.Lost(session.AdvisoryLocks)))
 	}
 	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
 		s.doom.Add(errStatementsLost)
@@ -174,9 +174,8 @@ func (s *Session) failFrozen(e *wire.Error) {
 	w.cursor = w.live
 	w.clock.EndWait()
 	w.out.Discard()
-	if w.portals = w.portals.local(); s.cursors != nil {
-		s.cursors.now = s.cursors.told
-	}
+	w.portals = w.portals.local()
+	s.cursors.ForgetUntold()
 	s.endJournal()
 	s.listening.Settle()
 	if !w.HasBlock() {

@@ -78,8 +78,8 @@ func (s *Session) addLockStep(step *advisory.Step) {
 	if step.Takes() {
 		s.r.usage.LockInUse(s.r.now)
 	}
-	if l := &s.w.holdings; s.locks.Add(step, s.pin != 0, l.xactLocks) {
-		l.unsure |= control.NoUnloggedLock
+	if l := &s.w.holdings; s.locks.Add(step, s.pin != 0, l.HasXactLocks()) {
+		l.TookUnloggedLock()
 	}
 }
 
@@ -126,5 +126,5 @@ func (s *Session) gotLocks(e *expect, row *wire.Reader) {
 
 // onlyAwaitsLock reports whether all that the session's transaction has done is to ask for an advisory lock.
 func (s *Session) onlyAwaitsLock() bool {
-	return s.locks.OnlyAwaitsLock() && s.w.holdings.statements == 1 && !s.w.snapshot
+	return s.locks.OnlyAwaitsLock() && s.w.holdings.Statements() == 1 && !s.w.snapshot
 }

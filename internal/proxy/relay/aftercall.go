@@ -25,7 +25,7 @@ func (s *Session) resetsInPlaceOf(e *wire.Error) bool {
 	if !failure.LacksServer(e) || s.pin != 0 || s.locks.Any() || s.doom.Cause() != nil {
 		return false
 	}
-	s.dropCursors()
+	s.cursors.Drop(&s.r.cursors)
 	s.listening.Stop()
 	s.resetSettings()
 	w.out.Add(unlockedNothing)

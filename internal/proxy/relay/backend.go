@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifesigns"
@@ -257,7 +258,7 @@ func (b *Backend) take(p []byte) int {
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
-	case n > mostCursorBytes && isRow(p) && b.queue.Len() > 0 && b.queue.Front().reads == exchange.CursorRows:
+	case n > cursors.MostBytes && isRow(p) && b.queue.Len() > 0 && b.queue.Front().reads == exchange.CursorRows:
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
@@ -282,7 +283,7 @@ func (b *Backend) mayStream() bool {
 
 func (b *Backend) stream(p []byte, midMessage bool) {
 	if s := b.queue.Front().s; s != nil && b.queue.Front().reads == exchange.CursorRows {
-		s.w.holdings.cursor.unfit = true
+		s.w.holdings.cursor.Spoil()
 	} else if s != nil {
 		s.w.draws.NoteRows()
 		s.w.noteReplyTo(b.queue.Front())

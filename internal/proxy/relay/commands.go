@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -295,7 +296,7 @@ func (s *Session) takeSnapshot() { s.run(setbatch.SQLGet(1), exchange.Support, [
 
 // afterExecute follows statements that have just been sent.
 func (s *Session) afterExecute(stmts []effects.Statement) {
-	if s.noteUseOfLent(stmts); len(stmts) != 1 {
+	if s.cursors.NoteUse(stmts, s.w.running); len(stmts) != 1 {
 		return
 	}
 	switch st := &stmts[0]; st.Kind {
@@ -323,14 +324,14 @@ func (s *Session) executed(e *expect) {
 	if s.flagsOf(st)&effects.Opaque != 0 {
 		w.doubts.LoseTrack()
 	}
-	w.holdings.copies.noteSuccess(st, w.Savepoint())
+	w.holdings.Copies.NoteSuccess(st, w.Savepoint())
 	switch st.Kind {
 	case effects.Savepoint:
 		w.FollowSavepoint(st)
 	case effects.Release, effects.RollbackTo:
 		found := w.FollowSavepoint(st)
 		if s.followSavepoint(st, int(e.changes)); st.Kind == effects.RollbackTo {
-			w.holdings.copies.noteRollbackTo(w.Savepoint(), found)
+			w.holdings.Copies.NoteRollbackTo(w.Savepoint(), found)
 		}
 	case effects.DiscardAll:
 		s.discardAll()
@@ -352,7 +353,7 @@ func (s *Session) undoDiscard() {
 	if d := s.w.discarded; d != nil {
 		s.replaceSettings(d.settings)
 		if s.sequences = d.sequences; d.listened {
-			s.doom.Seal(errHoldingLost(session.Channels))
+			s.doom.Seal(leftover.Lost(session.Channels))
 		}
 	}
 }
@@ -364,9 +365,8 @@ func (s *Session) discardAll() {
 		w.discarded = &discarded{s.settings, s.sequences, s.listening.Any()}
 	}
 	s.statements.DropNamed()
-	if s.listening.Stop(); s.cursors != nil {
-		s.cursors.now = nil
-	}
+	s.listening.Stop()
+	s.cursors.CloseAll()
 	s.customs().ResetTo(s.startup.Clone())
 	s.forgetSequences()
 	b.forgetEverything()

@@ -308,7 +308,7 @@ func (s *Session) finish() {
 		s.noteParameters()
 	}
 	if s.setPin(s.nextPin()); !w.replica {
-		b.reuse.SettleTempSchema(s.needing(), w.holdings.read, w.commit.Failed())
+		b.reuse.SettleTempSchema(s.needing(), w.holdings.Read(), w.commit.Failed())
 	}
 	b.reuse.Finish(w.flags, s.pin)
 	s.observeCost()
@@ -338,7 +338,7 @@ func (s *Session) conclude() {
 		return
 	}
 	w.delta.KeepSequences(&s.sequences)
-	s.keepCursor()
+	s.cursors.Ended(s.w.holdings.cursor, s.w.commit.Failed(), &s.r.cursors)
 	s.migrating = w.flags&effects.Schema != 0 || s.migrating && !w.executed
 	s.acknowledge()
 }

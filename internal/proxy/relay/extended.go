@@ -220,7 +220,7 @@ func parameters(bind []byte) wire.Reader { return exchange.Parameters(bind) }
 func (s *Session) describe(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	kind, name := body.Byte(), body.String()
-	if !s.wellFormed(&body, name) || s.cursors != nil && s.describeCursor(msg, kind, name) {
+	if !s.wellFormed(&body, name) || s.cursors.Any() && s.describeCursor(msg, kind, name) {
 		return
 	}
 	if kind == 'S' {
@@ -352,7 +352,7 @@ func (s *Session) closeObject(msg []byte) {
 		s.refuse(failure.New(failure.CodeProtocol, "invalid CLOSE message subtype %d", kind))
 		return
 	}
-	if _, kept := s.cursors.all().Get(string(name)); kept && !s.caughtUp() { // an error would skip this
+	if _, kept := s.cursors.Get(string(name)); kept && !s.caughtUp() { // an error would skip this
 		return
 	}
 	// A portal may also be a cursor, which only the backend knows.
@@ -370,9 +370,8 @@ func (s *Session) closeObject(msg []byte) {
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)
 	} else {
-		if w.portals.remove(name); s.cursors != nil {
-			s.cursors.now = s.cursors.now.Without(string(name))
-		}
+		w.portals.remove(name)
+		s.cursors.Close(string(name))
 		w.tenure.PortalOver(string(name))
 	}
 	if !remote {

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
@@ -122,7 +123,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	if role == exchange.Epilogue {
 		b.reuse.GotHoldings(*row)
 	}
-	found, listens, prepared := holdingsIn(row), isTrue(row.Value()), parseStatements(row.Value())
+	found, listens, prepared := leftover.In(row), isTrue(row.Value()), parseStatements(row.Value())
 	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
 		b.reuse.FoundTemporary()
@@ -131,7 +132,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 		found = session.Unnamed
 	}
 	if w.holdings.text.found = found; role == exchange.Epilogue {
-		w.holdings.read, w.holdings.found = true, found
+		w.holdings.Got(found)
 	}
 }
 
@@ -146,12 +147,12 @@ func (w *work) lostOutOfSight(mayHaveCommitted bool) *wire.Error {
 	const outlastsRollback = session.AdvisoryLocks | session.Unnamed
 	switch found := w.holdings.text.found; {
 	case found&outlastsRollback != 0, found != 0 && mayHaveCommitted:
-		return errHoldingLost(found)
+		return leftover.Lost(found)
 	case w.holdings.text.mirror.Unread() && mayHaveCommitted:
-		return errHoldingLost(session.Channels)
+		return leftover.Lost(session.Channels)
 	case w.doubts.Unsettled() != "" && mayHaveCommitted:
 		return failure.StateLost(replay.SessionSettings, "the setting "+w.doubts.Unsettled())
-	case w.doubts.RunsLate() && mayHaveCommitted && !w.holdings.read:
+	case w.doubts.RunsLate() && mayHaveCommitted && !w.holdings.Read():
 		return failure.StateLost(replay.UnknownState, "whatever a deferred trigger may have left in it")
 	}
 	return nil

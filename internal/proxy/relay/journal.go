@@ -18,7 +18,7 @@ func (s *Session) keepJournal() {
 		w.answeredTo -= read
 	}
 	if between {
-		s.settleCursors()
+		s.cursors.Settle(&s.r.cursors)
 		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
 	}
 	if between || dropped && w.flight.Pending() == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one

@@ -65,7 +65,7 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 
 func (s *Session) mayMove() bool {
 	return !s.closed && s.w == nil && !s.request.UnderWay() && s.toDrop == 0 && s.told != nil &&
-		s.backend == nil && s.pin == 0 && !s.locks.Any() && s.cursors == nil && !s.listening.Any() && s.hub == nil && s.doom.Cause() == nil && s.unjudged == nil
+		s.backend == nil && s.pin == 0 && !s.locks.Any() && !s.cursors.Any() && !s.listening.Any() && s.hub == nil && s.doom.Cause() == nil && s.unjudged == nil
 }
 
 // Arrive takes in a session from another relay, whatever the limits on clients are.

@@ -87,7 +87,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	for i := range stmts {
 		st := &stmts[i]
-		w.holdings.copies.noteRun(st)
+		w.holdings.Copies.NoteRun(st)
 		if w.tenure.Sent(st, s.flagsOf(st)); w.skips(st) {
 			continue
 		}

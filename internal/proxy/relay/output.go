@@ -103,9 +103,7 @@ func (s *Session) offer(midMessage, keepTag bool) bool {
 		s.sealOutput()
 	}
 	s.locks.NoteOffered(s.w.flight.Pending() == 0)
-	if k := s.cursors; k != nil {
-		k.offered = k.now
-	}
+	s.cursors.NoteOffered()
 	s.w.awaited.Offer(&s.w.cursor)
 	if s.w.tenure.Offered(); s.w.out.Offer(s.confirmedStatements(), midMessage, keepTag) {
 		return s.give()
@@ -133,9 +131,7 @@ func (s *Session) give() bool {
 		s.charge()
 		s.noteLocksShown()
 		s.locks.NoteTold()
-		if k := s.cursors; k != nil {
-			k.told = k.offered
-		}
+		s.cursors.NoteTold()
 		s.r.counters.BytesOut += uint64(sent)
 	}
 	return true

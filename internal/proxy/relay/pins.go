@@ -3,11 +3,10 @@ package relay
 import (
 	"strings"
 
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -15,58 +14,25 @@ import (
 
 // leftBehind is what a transaction leaves on its backend.
 type leftBehind struct {
-	read  bool // by the epilogue
-	found session.Holdings
+	leftover.Account
+	text freeText
 
-	statements int               // that have been sent
-	asksMore   bool              // one of them may ask for a holding other than an advisory lock
-	redefines  bool              // or is DDL, other than of temporary functions
-	xactLocks  bool              // or asks for an advisory lock of the transaction's
-	unsure     control.Assurance // what its commit cannot give
-	copies     copies
-	text       freeText
-
-	cursor    *cursorCopy
-	rewritten [][]byte // see writtenOut
-	shown     *session.Settings
+	cursor *cursors.Copy
+	output cursors.Output
 }
 
 // escapesAnalysis is unseen, but for the transaction's temporary functions. A call of one is followed, or else counts as unknown.
 func (s *Session) escapesAnalysis(st *effects.Statement) bool {
-	const temporary = effects.MakesTemporaryFunction | effects.DropsTemporaryFunction
-	l := &s.w.holdings
-	l.redefines = l.redefines || s.w.flags&effects.Schema != 0
-	escapes := s.w.stale || s.unseen(st) && (st.Unseen || l.redefines || s.pin&session.TemporaryObjects != 0)
-	l.redefines = l.redefines || st.Flags&effects.Defines == effects.Defines && (st.Traits&temporary == 0 || st.RunsCode)
-	return escapes
+	w := s.w
+	escapes := w.holdings.Escapes(st, w.flags, s.pin, !w.stale && s.unseen(st))
+	return w.stale || escapes
 }
 
 // note follows a statement that is being sent. unseen says that it may do more than its analysis shows.
 func (l *leftBehind) note(st *effects.Statement, unseen bool) {
-	l.statements++
 	l.text.ran = l.text.ran || st.Splices
-	l.asksMore = l.asksMore || st.Flags&effects.Acquires != 0 && (st.Flags&effects.SessionLock == 0 || st.RunsCode || st.IsCursor || st.Flags&effects.Defines == effects.Defines)
-	if st.Flags&effects.Locks != 0 && !st.IsLock {
-		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
-	}
-	if l.copies.note(st); st.Hidden&effects.Notifies != 0 {
-		l.unsure |= control.NoNotification
-	}
-	if unseen || st.Flags&(effects.Opaque|effects.Outside) != 0 {
-		l.unsure = control.FullAssurance
-	}
+	l.Sent(st, unseen)
 }
-
-// assurance is what the commit can give.
-func (l *leftBehind) assurance() control.Assurance {
-	if l.copies.expected > 0 {
-		return control.NoUnloggedLock &^ l.unsure
-	}
-	return control.FullAssurance &^ l.unsure
-}
-
-// isNothing reports whether the backend is known to be free of holdings.
-func (l leftBehind) isNothing() bool { return l.read && l.found == 0 }
 
 // nextPin says what will tie the session to its backend, by what the transaction is known to leave there.
 func (s *Session) nextPin() session.Holdings {
@@ -75,8 +41,8 @@ func (s *Session) nextPin() session.Holdings {
 		return session.Channels
 	case w.doubts.Opaque(), w.doubts.Blind(), s.pin == session.Unnamed, w.mayCommit && w.commit.ByItself():
 		return session.Unnamed
-	case w.holdings.read:
-		return w.holdings.found
+	case w.holdings.Read():
+		return w.holdings.Found()
 	}
 	return s.pin
 }
@@ -99,7 +65,7 @@ func (s *Session) mayHaveAcquired() bool {
 	if value, _ := w.delta.Value("search_path"); value != nil {
 		path += *value
 	}
-	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.read || strings.Contains(path, "pg_temp"))
+	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.Read() || strings.Contains(path, "pg_temp"))
 }
 
 var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
@@ -122,37 +88,3 @@ func (s *Session) noteFailed(st *effects.Statement, failure []byte) {
 		s.w.doubts.LoseTrack()
 	}
 }
-
-func (w *work) gotHoldings(row *wire.Reader) {
-	w.holdings.read, w.holdings.found = true, holdingsIn(row)
-}
-
-func holdingsIn(row *wire.Reader) (found session.Holdings) {
-	for kind := session.TemporaryObjects; kind <= session.HeldCursors; kind <<= 1 {
-		if isTrue(row.Value()) {
-			found |= kind
-		}
-	}
-	return found
-}
-
-// anyHoldings is what a transaction may have left if the epilogue has not said.
-const anyHoldings = session.TemporaryObjects | session.AdvisoryLocks | session.HeldCursors
-
-// errHoldingLost is errStateLost for what pins a session, or would have.
-func errHoldingLost(lost session.Holdings) *wire.Error {
-	cause := replay.HeldCursors
-	switch {
-	case lost&session.Unnamed != 0:
-		cause = replay.UnknownState
-	case lost&session.Channels != 0:
-		cause = replay.Listener
-	case lost&session.TemporaryObjects != 0:
-		cause = replay.TemporaryTables
-	case lost&session.AdvisoryLocks != 0:
-		cause = replay.AdvisoryLocks
-	}
-	return failure.StateLost(cause, lost.String())
-}
-
-var errChangesLost = failure.StateLost(replay.SessionSettings, "the settings or channels that its last transaction may have changed")

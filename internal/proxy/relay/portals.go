@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -14,7 +15,7 @@ type portal struct {
 	done  bool   // a command that the proxy runs has been executed
 	local bool   // the backend does not know it
 
-	fetched *fetched // what it has yet to give, if it has fetched from a cursor that the proxy keeps
+	fetched *cursors.Answer // what it has yet to give, if it has fetched from a cursor that the proxy keeps
 
 	sent     bool // the backend has been sent an Execute of it
 	replayed bool // a replay has bound it again

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/replay"
@@ -76,7 +77,7 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 		case s.told == nil && err.Code != failure.CodeCanceled && !s.metAnothersSetting(err.Code):
 			s.end(err)
 		case s.pin != 0:
-			s.end(errHoldingLost(s.pin))
+			s.end(leftover.Lost(s.pin))
 		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
 			s.end(failure.StateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
@@ -111,11 +112,11 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		}
 		return
 	case s.pin != 0 && s.request.UnderWay() && s.request.PartlyDone():
-		s.doom.Seal(errHoldingLost(s.pin))
+		s.doom.Seal(leftover.Lost(s.pin))
 		s.setPin(0)
 		return
 	case s.pin != 0:
-		s.end(errHoldingLost(s.pin))
+		s.end(leftover.Lost(s.pin))
 		return
 	default:
 		s.wake()
@@ -287,13 +288,13 @@ func (s *Session) barToReplay() *wire.Error {
 func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
 	switch w := s.w; {
 	case s.pin != 0:
-		return errHoldingLost(s.pin)
+		return leftover.Lost(s.pin)
 	case w.doubts.Opaque(), w.doubts.Blind() && mayHaveCommitted:
-		return errHoldingLost(session.Unnamed)
-	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.isNothing():
-		return errHoldingLost(anyHoldings)
+		return leftover.Lost(session.Unnamed)
+	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.IsNothing():
+		return leftover.Lost(leftover.Any)
 	case s.locks.CountedOn() && w.flags&effects.Opaque == 0, s.locks.Any() && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
-		return errHoldingLost(session.AdvisoryLocks)
+		return leftover.Lost(session.AdvisoryLocks)
 	}
 	return s.w.lostOutOfSight(mayHaveCommitted)
 }
@@ -312,7 +313,7 @@ func (s *Session) lostState() *wire.Error {
 			return failure.StateLost(replay.SessionSettings, "the setting "+name)
 		}
 	case mayHaveCommitted && w.delta.Any(session.Outlasting):
-		return errChangesLost
+		return leftover.ErrChangesLost
 	}
 	return nil
 }

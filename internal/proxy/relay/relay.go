@@ -33,6 +33,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/forecast"
@@ -188,7 +189,7 @@ type Relay struct {
 	turns
 	memory
 	seals   seal.Rounds
-	cursors cursorStore
+	cursors cursors.Store
 	keeping keeping
 
 	paused       map[string]bool // by database; "" is all of them

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -59,7 +60,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	case functionCallResponse:
 		s.executed(e)
 	case wire.CloseComplete:
-		s.noteUseOfLent(nil)
+		s.cursors.NoteUse(nil, s.w.running)
 	case wire.CopyInResponse:
 		if s.copiedAhead(e) || s.deliver() {
 			w.flight.BeginCopy()
@@ -78,7 +79,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	if kind := msg[0]; e.reads == exchange.StatementShape && (kind == wire.RowDescription || kind == wire.NoData) {
 		s.described(e, s.backend.types, msg)
 	} else if e.reads == exchange.CursorRows {
-		w.holdings.cursor.take(msg)
+		w.holdings.cursor.Take(msg)
 		return
 	} else if e.reads == exchange.RequestEnded && kind == wire.CloseComplete {
 		s.requestEnded(wire.InBlock)
@@ -126,16 +127,16 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.ChangedNames:
 		w.schema.GotNames(row.Value())
 	case exchange.CursorScrolls:
-		w.holdings.cursor.gotScrolls(&row)
+		w.holdings.cursor.GotScrolls(&row)
 	case exchange.RewrittenRows:
-		w.holdings.rewritten = append(w.holdings.rewritten, snapshot(msg))
+		w.holdings.output.GotRow(msg)
 	case exchange.OutputSetting:
-		w.holdings.gotShown(e.name, row.Value())
+		w.holdings.output.GotShown(e.name, row.Value())
 	case exchange.LocksListed:
 		s.gotLocks(e, &row)
 	case exchange.Holdings:
 		s.backend.reuse.GotHoldings(row)
-		w.gotHoldings(&row)
+		w.holdings.Got(leftover.In(&row))
 	case exchange.HoldingsOfText:
 		s.gotWhatTextHolds(e.role, &row)
 	case exchange.ChannelsAfterText:
@@ -208,7 +209,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.rerunAlone()
 		return
 	}
-	w.holdings.rewritten, w.holdings.shown = nil, nil
+	w.holdings.output.Forget()
 	if w.commit.Fail(); mayQuoteValue(code) {
 		w.draws.NoteRows()
 	}

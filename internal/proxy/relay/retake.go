@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -42,9 +43,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	if s.setPin(0); w != nil && w.started {
 		if s.locks.AllTold() {
-			if w.flags, w.holdings.found = w.flags&^effects.SessionLock, w.holdings.found&^session.AdvisoryLocks; !w.holdings.asksMore {
-				w.flags &^= effects.Acquires
-			}
+			w.flags = w.holdings.LocksClaimed(w.flags)
 		}
 		if !s.locks.ForgetUntold(loss) {
 			w.basis.TooLate()
@@ -210,7 +209,7 @@ func (c *lockClaim) refuse() {
 func (c *lockClaim) forfeit() {
 	s := c.session
 	if c.close(); s.doom.Cause() == nil {
-		s.doom.Seal(errHoldingLost(session.AdvisoryLocks))
+		s.doom.Seal(leftover.Lost(session.AdvisoryLocks))
 	}
 	s.locks.Forfeit()
 	c.r.frontier.Ticket() // the fleet may wait to hear it

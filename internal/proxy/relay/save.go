@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -211,18 +212,18 @@ func (s *Session) waitSoFar() takeover.Wait {
 func (s *Session) heldByProcess() *wire.Error {
 	switch w := s.w; {
 	case s.pin != 0:
-		return errHoldingLost(s.pin)
+		return leftover.Lost(s.pin)
 	case s.listening.Any():
-		return errHoldingLost(session.Channels)
+		return leftover.Lost(session.Channels)
 	case s.unjudged != nil:
 		return errLostToDefinition
-	case s.cursors != nil:
-		return errHoldingLost(session.HeldCursors)
+	case s.cursors.Any():
+		return leftover.Lost(session.HeldCursors)
 	case s.locks.Claim() != nil, s.locks.OwesUnlock(), s.locks.CountedOn():
-		return errHoldingLost(session.AdvisoryLocks)
+		return leftover.Lost(session.AdvisoryLocks)
 	case w == nil:
 	case w.doubts.Opaque():
-		return errHoldingLost(session.Unnamed)
+		return leftover.Lost(session.Unnamed)
 	default:
 		return w.lostOutOfSight(false)
 	}
@@ -284,13 +285,13 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 	}
 	switch w := s.w; {
 	case w.holdings.cursor != nil:
-		return errHoldingLost(session.HeldCursors)
+		return leftover.Lost(session.HeldCursors)
 	case w.doubts.Blind():
-		return errHoldingLost(session.Unnamed)
-	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.isNothing() && s.mayHaveAcquired():
-		return errHoldingLost(anyHoldings)
+		return leftover.Lost(session.Unnamed)
+	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.IsNothing() && s.mayHaveAcquired():
+		return leftover.Lost(leftover.Any)
 	case w.delta.Any(session.Outlasting):
-		return errChangesLost
+		return leftover.ErrChangesLost
 	case !replied && s.statements.ChangedBySQL(w.out.Told):
 		return errStatementsLost
 	case w.check != 0 && slices.ContainsFunc(w.relied, s.class.db.mayHaveChanged): // last, since a successor may lift it

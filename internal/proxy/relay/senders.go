@@ -3,7 +3,6 @@ package relay
 import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/listen"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
@@ -26,16 +25,15 @@ func (s *Session) endNotifications() {
 	if !s.w.signed.Begun() {
 		return
 	}
-	if s.w.leavesDeferred() && s.w.holdings.unsure&control.NoNotification != 0 {
+	if s.w.leavesDeferred() && s.w.holdings.MayNotifyUnseen() {
 		s.w.signed.PutOff()
 		return
 	}
 	if s.w.flags&effects.Deferred != 0 && !s.w.leavesDeferred() {
 		s.run(sqlFireDeferred, exchange.Closing)
 	}
-	st, args := s.w.signed.SignOff(s.copiesRecord())
+	st, args := s.w.signed.SignOff(s.w.holdings.SignOff(s.class.db.Name(), &s.r.cfg.AuthorKey))
 	s.run(st, exchange.Closing, args...)
-	s.w.holdings.unsure |= control.NoNotification // a claim must find each commit that its hub may have heard of
 }
 
 // endNotificationsAfter follows a commit that could not have that last, before another session has the backend.
@@ -43,4 +41,9 @@ func (s *Session) endNotificationsAfter() {
 	if w := s.w; w.signed.Owes() && (!w.commit.Failed() || w.commit.ByItself()) {
 		s.run(listen.SignOffAfter, exchange.Epilogue)
 	}
+}
+
+// copyNotification follows the first execution of a statement that notifies.
+func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, types []uint32, lexing effects.Lexing) {
+	s.w.holdings.Copies.Add(st, text, bind, types, lexing, listen.Notifier{PID: s.key.PID, UTF8: s.told.Lexing.Encoding == "UTF8" && s.reported() == s.told})
 }

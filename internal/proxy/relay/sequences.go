@@ -73,7 +73,7 @@ func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
 
 // standsAlone reports whether every version of the server will find the statement at the cursor outside a block.
 func (w *work) standsAlone() bool {
-	return !w.inBlock() && !w.Script.Several() && (!w.executed || !w.Script.Active() && w.holdings.statements == 1) // its own Bind
+	return !w.inBlock() && !w.Script.Several() && (!w.executed || !w.Script.Active() && w.holdings.Statements() == 1) // its own Bind
 }
 
 // lendSequencesAhead is lendSequences for such a statement, at the start of an attempt. The values outlast their own transaction, until the epilogue.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/dialogue"
@@ -51,7 +52,7 @@ type Session struct {
 	sequences  session.Sequences
 	seqHome    *Backend // where it last used a sequence
 	listening  listener
-	cursors    *keptCursors
+	cursors    cursors.Kept
 	seen       proof.Sight
 	largeShape uint64 // of its last read that was too large for a replica
 
@@ -179,7 +180,7 @@ func (s *Session) close() {
 	s.closed = true
 	s.abandon()
 	s.listening.Stop()
-	s.dropCursors()
+	s.cursors.Drop(&s.r.cursors)
 	if s.w == nil || !s.w.pumping {
 		s.shed()
 	}

@@ -36,7 +36,7 @@ func (s *Session) followSavepoint(st *effects.Statement, sentAt int) {
 	} else {
 		w.delta.RollBackTo(st.Name, sentAt)
 		if w.putOffAgain(); !w.delta.Any(session.LentCursors) {
-			s.takeCursorsBack()
+			s.cursors.TakeBack(&s.r.cursors)
 		}
 	}
 }

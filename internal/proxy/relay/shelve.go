@@ -17,7 +17,7 @@ func (s *Session) shelve() {
 	switch since := w.since; {
 	case w.queried, !w.started, w.Status() != wire.InBlock, r.now-since < patience, !r.sched.Short() && !r.view.Draining:
 	case s.request.UnderWay(), w.flight.Pending() > 0, w.out.Len() > 0, len(w.unread()) > 0, !w.checkpoint.HasBlock(), !w.portals.empty(), w.hadError:
-	case w.flags&^harmless != 0, w.displacement.ShowsData(), w.journal.Dropped(), w.journal.Verifying(), s.pin != 0, s.locks.Any(), s.cursors != nil:
+	case w.flags&^harmless != 0, w.displacement.ShowsData(), w.journal.Dropped(), w.journal.Verifying(), s.pin != 0, s.locks.Any(), s.cursors.Any():
 	case w.delta.Settled(control.IdleInBlockTimeout), w.delta.Settled(control.TransactionTimeout): // only the server would keep those
 	default:
 		s.freeze()

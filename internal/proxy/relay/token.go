@@ -26,7 +26,7 @@ func newTokens() tokens {
 
 // tokenNumber is for the session's commit. Its last two bits are a control.Assurance.
 func (s *Session) tokenNumber() uint64 {
-	return s.r.serial<<2 | uint64(s.w.holdings.assurance())
+	return s.r.serial<<2 | uint64(s.w.holdings.Assurance())
 }
 
 // appendToken gives the token of the session's commit. It ends with the client, for whoever must account for a lost proxy.

@@ -3,7 +3,7 @@
 Steps: a session declares a small one with a time in it. A block changes the time zone, fetches a row and sets its isolation level.
 Expected: that succeeds, as directly.
 Today: it gets 25001.
-Cause: a query writes the row out again in the new zone, and giveUpSnapshot (internal/proxy/relay/cursoroutput.go) cannot begin the block anew after a SET.
+Cause: a query writes the row out again in the new zone, and giveUpSnapshot (internal/proxy/relay/cursors.go) cannot begin the block anew after a SET.
 """
 
 from lib import ask, case, failed

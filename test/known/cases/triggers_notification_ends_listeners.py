@@ -4,7 +4,7 @@ Steps: the backend that listens for a proxy is stopped, as if it were waiting fo
 With CONTROL=1 the client notifies, and there is no trigger.
 Expected: the listener gets the notification, and goes on.
 Today: it gets FATAL 08006.
-Cause: only the old primary's memory had the payload. The proxy can copy to the WAL only what the client's text shows (internal/proxy/relay/copies.go).
+Cause: only the old primary's memory had the payload. The proxy can copy to the WAL only what the client's text shows (internal/proxy/relay/listen/copies.go).
 """
 
 import os
