@@ -27,22 +27,17 @@ func (s *Session) rewind() {
 		return
 	}
 	s.reset()
-	w.recovered = true
+	w.history.Recover()
 	s.wake()
 }
 
 // reset throws the attempt away, and goes back to where the transaction began.
 func (s *Session) reset() {
 	w := s.w
-	w.ran = w.ran || w.executed && w.attempts > 0
-	if w.cancelled() {
-		w.cancelOwed = w.clock.Began() // the cancel has hit only the attempt that is thrown away
-	}
-
-	if s.undoDiscard(); w.journal.Told() { // the replay may not come as far
-		w.madeEarlier = w.madeEarlier.With(&w.delta)
-	}
-	w.drawn, w.caughtUp = append(w.drawn, w.delta.Advanced...), 0
+	w.cancel.Restart(w.clock.Began())
+	s.undoDiscard()
+	w.history.ThrowAway(&w.delta, w.executed, w.journal.Told())
+	w.caughtUp = 0
 	w.cursor, w.attempt = w.checkpoint, attempt{}
 	w.basis.Restart()
 	w.out.Discard()
@@ -92,8 +87,7 @@ func (s *Session) rerunAlone() {
 // diverged follows a replay that has not given what its client saw. One that the session's own
 // timeout has cut short proves nothing, and starts over if it holds no lock that its client counts on.
 func (s *Session) diverged() {
-	if w := s.w; w.cutShort && w.journal.Verifying() && w.cutShorts < replay.MaxAttempts && w.basis.Locks() == replay.Unlocked && s.movable() && !w.cancelled() {
-		w.cutShorts++
+	if w := s.w; w.cutShort && w.journal.Verifying() && w.basis.Locks() == replay.Unlocked && s.movable() && !w.cancelled() && w.history.CutShort() {
 		s.rerun()
 		return
 	}
@@ -147,7 +141,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if s.setLocksAside(); s.locks.OwesUnlock() || w.started && s.backend != nil && (s.pin != 0 || w.doubts.Opaque() || s.locks.CountedOn() || w.lostOutOfSight(false) != nil) {
 		s.doom.Seal(cmp.Or(s.lostState(), leftover.Lost(session.AdvisoryLocks)))
 	}
-	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.known)) {
+	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.frozen.Known())) {
 		s.doom.Add(errStatementsLost)
 	}
 	if w.commit.Phase() != replay.Proven {
@@ -157,21 +151,21 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.started || s.pin == 0 {
 		s.abandon()
 	}
-	ran, resets := w.started || w.recovered || w.journal.Verifying(), w.onlyResets()
+	ran, resets := w.started || w.history.Recovered() || w.journal.Verifying(), w.onlyResets()
 	if ran {
 		s.statements.Undo(0)
-		s.statements.Redo(w.known)
+		s.statements.Redo(w.frozen.Known())
 	}
-	w.live, w.owed = w.placeAfterLoss(w.live, w.owed)
-	owed, asServer := w.owed, failure.ServerWouldGive(e) && !ran
-	onlyRead := e.Code == failure.CodeSerialization && !w.live.HasBlock() && !w.acted && !w.snapshot
-	onlyRead = onlyRead || e.Cause == string(replay.SnapshotIsolation) && w.live.HasBlock() && !owed && w.onlyReadItsSnapshot()
-	over := w.lost.Weigh(&w.live.Client, onlyRead)
+	w.frozen.GiveUp(w.placeAfterLoss(*w.frozen.Place(), w.frozen.Owed()))
+	owed, asServer := w.frozen.Owed(), failure.ServerWouldGive(e) && !ran
+	onlyRead := e.Code == failure.CodeSerialization && !w.frozen.Place().HasBlock() && !w.history.Acted() && !w.snapshot
+	onlyRead = onlyRead || e.Cause == string(replay.SnapshotIsolation) && w.frozen.Place().HasBlock() && !owed && w.onlyReadItsSnapshot()
+	over := w.lost.Weigh(&w.frozen.Place().Client, onlyRead)
 
 	if w.commit.Phase() != replay.Proven {
 		w.params = cmp.Or(w.initial, w.params)
 	}
-	w.cursor = w.live
+	w.cursor = *w.frozen.Place()
 	w.clock.EndWait()
 	w.out.Discard()
 	w.portals = w.portals.local()

@@ -17,7 +17,7 @@ func (s *Session) mayChangeSchema(stmts []effects.Statement) bool {
 	for i := range stmts {
 		w.schema.Add(&stmts[i])
 		commits = commits || stmts[i].Flags&effects.OwnTransaction != 0 && (!w.inBlock() || stmts[i].ShowsText && stmts[i].Flags&effects.Unparsed != 0)
-		alters = alters || stmts[i].Flags&effects.Schema != 0 && !w.recovered && s.class.db.Analyzer().Alters(stmts[i].Changes)
+		alters = alters || stmts[i].Flags&effects.Schema != 0 && !w.history.Recovered() && s.class.db.Analyzer().Alters(stmts[i].Changes)
 	}
 	return !commits && !alters || s.announced(!commits && !w.commit.ByItself())
 }

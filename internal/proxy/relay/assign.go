@@ -17,7 +17,7 @@ func (s *Session) assignLocally() bool {
 	w := s.w
 	c := &w.Script
 	stmts := c.Query().Statements
-	if !stmts[0].Assigns || c.Next() > 0 || c.Sets() != nil || w.HasBlock() || w.started || w.recovered || s.backend != nil || s.doom.Cause() != nil ||
+	if !stmts[0].Assigns || c.Next() > 0 || c.Sets() != nil || w.HasBlock() || w.started || w.history.Recovered() || s.backend != nil || s.doom.Cause() != nil ||
 		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings || s.hasOverlongName(stmts, nil) {
 		return false
 	}

@@ -37,12 +37,12 @@ func (s *Session) readChain(commits bool) {
 
 // placeAfterLoss takes the results of clientsPlace, and returns them for a transaction that will not go on.
 func (w *work) placeAfterLoss(live cursor, owed bool) (cursor, bool) {
-	return w.awaited.AfterLoss(live, owed, &w.checkpoint, w.journal.In, !w.acted && w.closedBy == nil && w.commit.Token == 0)
+	return w.awaited.AfterLoss(live, owed, &w.checkpoint, w.journal.In, !w.history.Acted() && w.closedBy == nil && w.commit.Token == 0)
 }
 
 // notePrepared follows the Parse or Describe at the cursor, of size n; see dialogue.Unheard.
 func (s *Session) notePrepared(q *effects.Query, text []byte, n int) {
-	if w := s.w; w.lost.Untold() || w.HasBlock() && (w.executed || w.ran) && w.lost.Cause() == nil && !w.journal.Verifying() {
+	if w := s.w; w.lost.Untold() || w.HasBlock() && (w.executed || w.history.RanBefore()) && w.lost.Cause() == nil && !w.journal.Verifying() {
 		s.unheard = s.unheard.Prepared(q, text, w.unread(), n)
 	}
 }

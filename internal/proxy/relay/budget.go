@@ -25,7 +25,7 @@ func (r *Relay) report() {
 	r.world.Report(report)
 }
 
-func (s *Session) busy() bool { return s.w.started && !s.w.replica || s.w.recovered }
+func (s *Session) busy() bool { return s.w.started && !s.w.replica || s.w.history.Recovered() }
 
 // Busy returns the number of transactions that are running on the primary or
 // recovering, in one database or with "" in all.

@@ -29,7 +29,7 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	}
 	r.now = r.world.Now()
 	r.counters.Cancels++
-	if w := s.w; w != nil && w.clock.Began() != 0 && !w.Skips() && (s.request.UnderWay() || w.recovered || w.journal.Verifying() || w.wait == forVerdict) {
+	if w := s.w; w != nil && w.clock.Began() != 0 && !w.Skips() && (s.request.UnderWay() || w.history.Recovered() || w.journal.Verifying() || w.wait == forVerdict) {
 		s.cancel()
 	}
 	return true
@@ -77,65 +77,65 @@ func (s *Session) takeEarlyCancel() {
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	s.kept.Touch()
-	switch w.cancelOwed = 0; {
+	switch w.cancel.TakeUp(); {
 	case w.wait == forDelegate:
-		w.cancelOwed = w.clock.Began() // see stoppedByCancel
+		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
 		w.delegate.GiveUp()
 	case w.wait == forNews: // it comes too late
 	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
-		w.cancelOwed = w.clock.Began() // it may have committed, or the backend is still on its earlier statements
+		w.cancel.PutOff(w.clock.Began()) // it may have committed, or the backend is still on its earlier statements
 	case w.seat.Limited() && w.flight.Pending() > 0:
-		w.cancelOwed = w.clock.Began() // it ends in a moment, or runs again
+		w.cancel.PutOff(w.clock.Began()) // it ends in a moment, or runs again
 	case w.seat.Followed():
-		w.cancelSent = w.clock.Began() // it is too late, unless the backend is lost
+		w.cancel.Signal(w.clock.Began()) // it is too late, unless the backend is lost
 	case w.joined > 0:
 		s.fail(failure.Canceled)
 	case w.flight.Pending() > 0 && b != nil && b.queue.Front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
-		w.cancelSent = w.clock.Began()
+		w.cancel.Signal(w.clock.Began())
 	case !w.started && w.wait == forRoom:
-		w.cancelOwed = w.clock.Began() // its transaction may have committed, with only the Sync left to answer
+		w.cancel.PutOff(w.clock.Began()) // its transaction may have committed, with only the Sync left to answer
 	case w.read, !w.started && w.wait != forInput:
 		s.fail(failure.Canceled)
 	case w.flight.Pending() > 0 && b != nil:
-		w.cancelOwed = w.clock.Began() // it is behind another session's commit
+		w.cancel.PutOff(w.clock.Began()) // it is behind another session's commit
 	case w.wait == forPin:
 		s.wakeToRefuse(failure.Canceled)
 	case w.wait == forHub:
 		s.listening.DropUnheard()
 		s.wakeToRefuse(failure.Canceled)
 	case w.wait != forInput:
-		w.cancelOwed = w.clock.Began() // see stoppedByCancel
+		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
 	}
 }
 
 // forgetLateCancel comes between two steps. What a client sends once it has all its replies is spared, though no Sync came before it.
 func (w *work) forgetLateCancel() {
 	if w.cancelled() && !w.Script.Active() && len(w.unread()) == 0 && w.flight.Pending() == 0 && w.out.Len() == 0 && !w.journal.Verifying() {
-		w.cancelOwed, w.cancelSent = 0, 0
+		w.cancel.Lapse()
 	}
 }
 
 // missedSignal reports whether the request goes on although it was signalled. A server drops a signal that comes
 // between two statements, or overtakes one. Code that may trap a cancel gets only one.
 func (w *work) missedSignal() bool {
-	return w.clock.Began() != 0 && w.cancelSent == w.clock.Began() && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
+	return w.cancel.Signalled(w.clock.Began()) && !w.cutShort && w.flags&(effects.SeesTimeout|effects.Opaque) == 0
 }
 
 // cancelled reports whether the client has asked for the present request to stop. It is then never started afresh.
 func (w *work) cancelled() bool {
-	return w.clock.Began() != 0 && (w.cancelOwed == w.clock.Began() || w.cancelSent == w.clock.Began())
+	return w.cancel.Asked(w.clock.Began())
 }
 
 // stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
 func (s *Session) stoppedByCancel() bool {
 	w := s.w
-	if w.clock.Began() == 0 || w.cancelOwed != w.clock.Began() && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != placing.Alone) {
+	if w.clock.Began() == 0 || !w.cancel.Owed(w.clock.Began()) && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != placing.Alone) {
 		return false
 	}
 	if s.caughtUp() {
-		w.cancelOwed = 0
+		w.cancel.TakeUp()
 		s.refuse(failure.Canceled)
 	}
 	return true
@@ -174,7 +174,7 @@ func (b *Backend) signal() {
 func (b *Backend) signalCameEarly() {
 	if s := b.served(); s != nil && s.w != nil && !b.paused {
 		if w := s.w; w.cancelled() && !w.missedSignal() && !w.cutShort && !w.Skips() && w.flight.Asked() > 0 {
-			w.cancelOwed = w.clock.Began()
+			w.cancel.PutOff(w.clock.Began())
 		}
 	}
 }
@@ -187,7 +187,7 @@ func (b *Backend) signalFailed(err error) {
 	b.reuse.Taint() // the signal may yet come
 	for _, s := range b.users {
 		if w := s.w; w != nil && w.cancelled() && !w.Skips() {
-			w.cancelOwed = w.clock.Began()
+			w.cancel.PutOff(w.clock.Began())
 		}
 	}
 }
@@ -220,7 +220,7 @@ func (s *Session) outlastsCancel() bool {
 	}
 	w := s.w
 	if w.read && !w.callsCode {
-		return w.clock.Began() != 0 && w.cancelSent == w.clock.Began()
+		return w.cancel.Signalled(w.clock.Began())
 	}
 	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.read || w.seat == placing.Alone)
 }

@@ -154,7 +154,7 @@ func (s *Session) openBlock() {
 // gotIsolation takes the level at which the backend has begun the transaction.
 func (s *Session) gotIsolation(level []byte) {
 	if w := s.w; block.IsSnapshot(string(level)) {
-		if w.snapshot = true; w.ran && w.journal.Verifying() {
+		if w.snapshot = true; w.history.RanBefore() && w.journal.Verifying() {
 			s.fail(failure.NotReplayed(replay.SnapshotIsolation))
 		}
 	}

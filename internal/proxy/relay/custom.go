@@ -53,7 +53,7 @@ func (o *asking) IsAllOfIt() bool {
 
 func (o *asking) IsPastMoving() bool {
 	w := o.w
-	return w.journal.Told() || w.journal.Verifying() || w.recovered || w.flags&markable != 0 || w.basis.Bar(w.asRun()) != ""
+	return w.journal.Told() || w.journal.Verifying() || w.history.Recovered() || w.flags&markable != 0 || w.basis.Bar(w.asRun()) != ""
 }
 
 func (o *asking) ReadsCommitted() bool {
@@ -192,5 +192,5 @@ func (s *Session) knowsWhatItMade() bool {
 // keepMade gives the session the names that its transaction has made, or may have.
 func (s *Session) keepMade() {
 	w := s.w
-	s.customs().KeepMade(!w.commit.LeftNothing() || w.live.HasBlock(), w.madeEarlier.Made, w.madeEarlier.MayMake)
+	s.customs().KeepMade(!w.commit.LeftNothing() || w.frozen.Place().HasBlock(), w.history.Made().Made, w.history.Made().MayMake)
 }

@@ -29,8 +29,8 @@ func (s *Session) timing() deadline.Request {
 // checkDeadline refuses the session's request if it has waited too long.
 func (s *Session) checkDeadline(elapsed time.Duration) {
 	r, w := s.r, s.w
-	if w.cancelOwed != 0 && w.cancelOwed == w.clock.Began() {
-		if s.cancel(); s.closed || s.w != w || w.cancelOwed == 0 {
+	if w.cancel.Owed(w.clock.Began()) {
+		if s.cancel(); s.closed || s.w != w || !w.cancel.AnyOwed() {
 			return
 		}
 	}
@@ -117,11 +117,11 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 }
 
 // owesClient reports whether a reply or a replay is outstanding.
-func (w *work) owesClient() bool { return w.owed || w.journal.Verifying() }
+func (w *work) owesClient() bool { return w.frozen.Owed() || w.journal.Verifying() }
 
 // clientIdle reports whether the client of a replay is waiting for nothing.
 func (w *work) clientIdle() bool {
-	return !w.owed && !w.live.Script.Active() && w.live.Pos() == len(w.journal.In)
+	return w.frozen.Idle(w.journal.In)
 }
 
 func (s *Session) timedOut() {
@@ -134,7 +134,7 @@ func (s *Session) timedOut() {
 		s.fail(failure.NoBackend) // a queue has left it only a moment for the quorum
 	case w.wait == forPrimary && s.r.serving() && w.exposures.Awaits():
 		s.fail(exposure.ErrNoTurn)
-	case !w.started && !w.recovered:
+	case !w.started && !w.history.Recovered():
 		s.fail(w.clock.Refusal())
 	default:
 		s.fail(failure.NoPrimary)

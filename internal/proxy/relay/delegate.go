@@ -63,7 +63,7 @@ func (s *Session) shapeKey(q *effects.Query) uint64 {
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.
 func (s *Session) leaveToOwner() {
-	if s.w.avoid.Stacks() && s.w.recovered { // it has run, and failed or was too large
+	if s.w.avoid.Stacks() && s.w.history.Recovered() { // it has run, and failed or was too large
 		s.serves.owner.class.undelegated.Add(s.serves.read.query, s.r.now)
 	}
 	s.serves.GiveUp()

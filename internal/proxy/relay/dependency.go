@@ -26,7 +26,7 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	w := s.w
 	on, tables := w.tenure.DependencyOf(s.inContext(st))
 	w.tenure.CheckGuard(st, &w.basis, w.journal.Verifying())
-	w.acted = w.acted || !effects.ProvenRead(st) || st.RunsCode
+	w.history.Executes(effects.ProvenRead(st) && !st.RunsCode)
 	s.restOn(on, tables)
 	w.tenure.Executing(st)
 	for _, p := range w.portals.fetchedBy(st) {

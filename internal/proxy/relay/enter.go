@@ -74,7 +74,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.failBlock()
 			return false
 		}
-		if w.ran && w.snapshot && !w.onlyReads {
+		if w.history.RanBefore() && w.snapshot && !w.onlyReads {
 			s.fail(failure.NotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
@@ -103,7 +103,7 @@ func (s *Session) checkRoom() step {
 // admitted reports whether the session may use the server now, and else parks it.
 func (s *Session) admitted(needsCatalog bool) bool {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.recovered || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh)) {
+	if r.serving() && (w.started || w.history.Recovered() || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh)) {
 		return true
 	}
 	s.waitAtGate()
@@ -131,7 +131,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 			return step{kind: restartAsWrite}
 		case w.borrower != nil && !w.read && !placing.StackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
-		case st.Kind != effects.Prepare && (w.unmarked && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.sentWhole) && st.Flags&effects.Outside != 0):
+		case st.Kind != effects.Prepare && (w.history.Unmarked() && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.history.SentWhole()) && st.Flags&effects.Outside != 0):
 			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read
 		case (st.Flags&placing.Pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
 			return waitUntil(forPin)

@@ -290,7 +290,8 @@ func (s *Session) execute(msg []byte) {
 			s.refuse(failure.PortalDone(name))
 			return
 		}
-		w.executing, w.acted = p.st, w.acted || !provenReads(stmts) // a command does not come by noteDependency
+		w.executing = p.st
+		w.history.Executes(provenReads(stmts)) // a command does not come by noteDependency
 		if handled, done := s.cursorCommand(p.query, stmts, false, p, limit); handled {
 			if done {
 				w.Consume(len(msg))

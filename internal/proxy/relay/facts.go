@@ -88,7 +88,7 @@ func (w *work) owedIsolation() probe.Facts {
 func (s *Session) factsBefore(next []effects.Statement) (f probe.Facts) {
 	w := s.w
 	if s.needsXID(next) {
-		f = w.tenure.AskBefore(w.soFar(), !w.recovered && len(next) == 1 && w.tenure.OnlyWritesRows(s.inContext(&next[0])) && !w.stale && !w.avoid.Distrusted())
+		f = w.tenure.AskBefore(w.soFar(), !w.history.Recovered() && len(next) == 1 && w.tenure.OnlyWritesRows(s.inContext(&next[0])) && !w.stale && !w.avoid.Distrusted())
 	}
 	// A snapshot is asked ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
 	for i := 0; i < len(next) && !w.tenure.HasSight(); i++ {

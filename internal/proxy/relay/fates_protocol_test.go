@@ -2,8 +2,8 @@ package relay
 
 var protocolFates = []fated{
 	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; portals: unnamed;
-		txn: placement awaited live; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
-		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings; txn: madeEarlier`, ""},
+		txn: placement awaited; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
+		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings`, ""},
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
 	{summedUp, "Session: statements sequences", "State untold"},
 	{summedUp, "Session: class", "Login"},
@@ -20,21 +20,19 @@ var protocolFates = []fated{
 	{keptAsIs, "work: blockAt; Loss: untold failedBefore; Place: skip; Client: status open inherited savepoint", ""},
 	{summedUp, "Loss: cause", "lost"},
 	{byItsParts, "work: reprieve", ""},
-	{summedUp, "work: cancelOwed cancelSent", "cancelled"},
 	{summedUp, "work: journal", "input restarts"},
-	{summedUp, "work: out; txn: owed; Flight: asked", "owed reply"},
+	{summedUp, "work: out; Flight: asked", "owed reply"},
 	{summedUp, "work: params; txn: initial", "standing parameters"},
 	{summedUp, "Place: pos; Begin: Statement Effects; Script: active stopped msg next total; Unanswered: pos status block savepoint offered; ending: closedBy atCommit", "start live"},
 	{derived, "Script: malformed query analyzer spans sets counted characters", "the Query is read again"},
 	{summedUp, "portals: named; portal: st query bind done local fetched sent replayed delegated values plan; txn: basis", "restarts"},
 	{safelyLost, "Loss: onlyRead; Client: amended", "they only spare a client the error of a lost transaction"},
-	{summedUp, "txn: acted unmarked sentWhole drawn; attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},
-	{summedUp, "txn: known", "State"},
+	{summedUp, "attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
 	{summedUp, "attempt: flags delta", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
-	{derived, "txn: recovered attempts cutShorts misfits loginDenials", "a successor counts its own runs"},
-	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged ran", "they serve a replay"},
+	{derived, "txn: loginDenials", "a successor counts its own runs"},
+	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
 		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken borrower
 		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:

@@ -2,6 +2,13 @@ package relay
 
 var recoveryFates = []fated{
 	{byItsParts, "txn: listing; attempt: resting; Tenure: dependencies comparison; dependencies: stored", ""},
+	{byItsParts, "work: cancel; txn: history frozen; Frozen: live; History: made", ""},
+	{summedUp, "Cancel: owed sent", "cancelled"},
+	{summedUp, "Frozen: owed", "owed reply"},
+	{summedUp, "Frozen: known", "State"},
+	{summedUp, "History: acted unmarked sentWhole drawn", "acted unmarked sentWhole drawn"},
+	{derived, "History: recovered attempts cutShorts misfits", "a successor counts its own runs"},
+	{safelyLost, "History: ran", "it serves a replay"},
 	{summedUp, "MadeNames: Made MayMake", "made mayMake"},
 	{safelyLost, `Listing: listed; Resting: first writesBefore; Tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
 		dependencies: weakest sight tables restarting mayHold suspended suspendedIn lastRowsOwed; freshStores: uses tables

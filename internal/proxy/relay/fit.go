@@ -107,7 +107,7 @@ func (a *asker) Spoils(pb *pool.Backend) bool {
 	return b.reuse.Spoils(s.needing())
 }
 
-func (a *asker) Insists() bool   { return a.w.request.Urgent && !a.w.recovered }
+func (a *asker) Insists() bool   { return a.w.request.Urgent && !a.w.history.Recovered() }
 func (a *asker) Migrating() bool { return a.migrating }
 
 func (a *asker) HasLazySettings() bool {

@@ -255,7 +255,7 @@ func (c *Counters) countOver(w *work) {
 			c.ZoneReads += 1 + uint64(w.joined)
 		}
 	}
-	if w.recovered && w.attempts > 0 {
+	if w.history.Recovered() && w.history.Replays() > 0 {
 		c.Rescued++
 	}
 }

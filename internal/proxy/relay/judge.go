@@ -160,7 +160,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.read && !w.replica && w.avoid.Distrusted():
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
-	case w.attempts > 0 && w.Pos() <= w.live.Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
+	case w.history.Replays() > 0 && w.Pos() <= w.frozen.Place().Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
 		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
@@ -207,7 +207,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	}
 	// A replay must not do again what the first run did unseen, by a change that the old primary had yet to find.
 	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
-	if (db.Partial() || !db.Whole() && !at.Empty()) && (w.recovered && (w.unmarked || w.runsCode(q)) || declares(q)) ||
+	if (db.Partial() || !db.Whole() && !at.Empty()) && (w.history.Recovered() && (w.history.Unmarked() || w.runsCode(q)) || declares(q)) ||
 		db.Analyzer().Untriggered() && declares(q) || db.Analyzer().NeedsLookAtTypes(q) || q.RestsOnRights() {
 		at = at.Add(effects.Changes{Names: q.Names()})
 	}

@@ -31,7 +31,7 @@ func (b *Backend) endedWith(cause *wire.Error) {
 			s.interrupted(b, nil)
 			continue
 		}
-		s.w.unmarked = false
+		s.w.history.TurnedAway()
 		s.w.commit.Skip()
 		s.rerun()
 	}

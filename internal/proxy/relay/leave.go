@@ -35,7 +35,7 @@ func (s *Session) mayYetCommit() bool {
 	}
 	at := &w.cursor
 	if w.journal.Verifying() {
-		at = &w.live
+		at = w.frozen.Place()
 	}
 	mayWrite := !w.started || w.flags&markable != 0
 	if !w.read && (mayWrite && (!at.HasBlock() || w.commit.Ending()) || at.Script.Unfinished()) {

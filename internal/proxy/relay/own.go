@@ -90,7 +90,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 		s.mark()
 	case commits:
 		s.nameAtCommit()
-		w.unmarked = w.unmarked || !w.replica && !w.commit.ByItself() && w.executed
+		w.history.Ends(!w.replica && !w.commit.ByItself() && w.executed)
 		w.commit.End()
 	default:
 		w.commit.RollBack()

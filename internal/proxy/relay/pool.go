@@ -60,7 +60,7 @@ func (s *Session) ask(req pool.Request) {
 		w.shape.Name(w.first.Names)
 	}
 	req.UsesUp = w.first != nil && reuse.UsesUpBackend(w.first.Statements)
-	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.recovered || s.goesFirst(), !w.recovered && s.needing().Picky()
+	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.history.Recovered() || s.goesFirst(), !w.history.Recovered() && s.needing().Picky()
 	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
 	if req.Displaced = w.respite.Take(); req.Displaced {
 		req.Urgent, req.Picky = false, s.needing().Picky()

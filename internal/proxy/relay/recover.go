@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/ruling"
@@ -66,7 +67,6 @@ func (b *Backend) evacuate() []*Session {
 // misfit gives up a backend that has refused a message of the proxy's own
 // before the client's request could run.
 func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
-	const maxMisfits = 2 // the first may be the backend's own fault
 	for _, s := range b.evacuate() {
 		switch w, bystander := s.w, s != culprit || e.role != exchange.Prelude; {
 		case s.closed:
@@ -78,10 +78,9 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			s.end(err)
 		case s.pin != 0:
 			s.end(leftover.Lost(s.pin))
-		case w.misfits == maxMisfits || w.commit.Phase() > replay.Marked:
+		case w.commit.Phase() > replay.Marked || !w.history.Misfit():
 			s.end(failure.StateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
-			w.misfits, w.unmarked = w.misfits+1, false
 			w.avoid.Note(placing.Unfit)
 			w.commit.Skip()
 			s.rerun()
@@ -103,7 +102,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	case w != nil && w.started:
 		if s.onlyAwaitsLock() {
-			w.attempts = 0 // it may wait through any number of failovers
+			w.history.OnlyWaited()
 		}
 		s.claimLocks(b)
 	case s.pin != 0 && s.claimLocks(b):
@@ -151,7 +150,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 func (s *Session) mayHaveWrittenUnmarked() bool {
 	w, db := s.w, s.class.db
 	switch {
-	case !w.unmarked || w.HasBlock() || w.commit.Token != 0:
+	case !w.history.Unmarked() || w.HasBlock() || w.commit.Token != 0:
 		return false
 	case w.released != nil: // it has been judged again
 		return w.flags&effects.Writes != 0
@@ -213,14 +212,14 @@ func (s *Session) freeze() {
 		return // it knows what it did when the replay began
 	}
 	w.tenure.WeighPortals(&w.basis, w.journal.Told(), w.commit.Ending() && w.flight.Asked() == 0)
-	w.live, w.owed = w.clientsPlace()
-	w.known = s.statements.Changes(w.out.Told)
+	live, owed := w.clientsPlace()
+	w.frozen = interruption.Freeze(live, owed, s.statements.Changes(w.out.Told))
 }
 
 // clientsPlace returns where the client would stand if the attempt were thrown away, and whether it awaits a reply to something before that.
 func (w *work) clientsPlace() (live cursor, owed bool) {
 	if w.journal.Verifying() {
-		return w.live, w.owed
+		return *w.frozen.Place(), w.frozen.Owed()
 	}
 	live, owed = w.cursor, w.started && (w.flight.Asked() > 0 || w.out.Len() > 0 || w.commit.Ending())
 	if owed {
@@ -246,7 +245,7 @@ func (s *Session) decide(killed *wire.Error) {
 	lost := cmp.Or(killed, s.lostState())
 	action, failure := ruling.Findings{
 		ReplyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
-		Cancelled:  w.cancelled(), GoesOn: w.requestGoesOn(), Attempts: w.attempts, Lost: lost, Bar: s.barToReplay(),
+		Cancelled:  w.cancelled(), GoesOn: w.frozen.GoesOn(w.journal.In), Attempts: w.history.Replays(), Lost: lost, Bar: s.barToReplay(),
 	}.Rule(c)
 	s.abandon()
 	s.doom.Seal(lost)
@@ -264,7 +263,7 @@ func (s *Session) decide(killed *wire.Error) {
 	case failure != nil:
 		s.failFrozen(failure)
 	default:
-		w.attempts++
+		w.history.Replay()
 		s.r.counters.Replays++
 		s.rewind()
 	}
@@ -334,7 +333,7 @@ func (s *Session) overAnyway() bool {
 		s.conclude()
 	case w.closedBy != nil && w.onlyReadItsSnapshot():
 		s.conclude()
-	case w.Status() == wire.Failed && !w.owed && !w.delta.HasSavepoint():
+	case w.Status() == wire.Failed && !w.frozen.Owed() && !w.delta.HasSavepoint():
 		s.loseSequences()
 		s.endJournal()
 		s.wake()

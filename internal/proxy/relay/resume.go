@@ -5,6 +5,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
+	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
@@ -59,14 +60,14 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	if h.MidRequest || !h.Began.IsZero() { // the latter alone if it has waited for a replay
 		s.timing().Adopt(h.MidRequest)
 	}
-	w.live, w.owed, w.recovered, w.acted, w.drawn = w.cursor, h.Owed, true, h.Acted, h.Drawn
+	w.frozen, w.history = interruption.Freeze(w.cursor, h.Owed, nil), interruption.Inherited(&h.Progress)
 	w.lost = block.Inherited(&w.Client, h.Lost, h.Untold, h.FailedBefore)
 	waiting := s.park(forVerdict)
 	h.Await(waiting.valid)
 	catchUp()
 	if !s.closed {
 		if h.Adopt(&w.clock, w.unread(), r.now, r.limits(), r.world); h.Cancelled && w.clock.Began() != 0 {
-			w.cancelOwed = w.clock.Began()
+			w.cancel.PutOff(w.clock.Began())
 		}
 		s.takeEarlyCancel()
 		w.clock.WaitUntil(r.now + h.TimeForVerdict(r.limits()))
@@ -135,7 +136,7 @@ func (s *Session) carryOn(h *takeover.Heir) {
 	if c.GiveUp(); c.Phase() == replay.Void {
 		s.doom.Acquit(h.Doom)
 	}
-	switch action, failure := h.Rule(c, s.doom.Cause(), w.cancelled(), w.requestGoesOn()); {
+	switch action, failure := h.Rule(c, s.doom.Cause(), w.cancelled(), w.frozen.GoesOn(w.journal.In)); {
 	case action == replay.Acknowledge, h.Replied && h.RolledBack:
 		s.replyInherited(h)
 	case failure != nil:
@@ -168,7 +169,7 @@ func (s *Session) replyInherited(h *takeover.Heir) {
 // keepInheritedNames is keepMade.
 func (s *Session) keepInheritedNames(h *takeover.Heir) {
 	s.w.doubts.Inherit(h.Computed) // for KeepComputed
-	s.customs().KeepEarlier(h.Made, h.MayMake, !s.w.commit.LeftNothing() || s.w.live.HasBlock())
+	s.customs().KeepEarlier(h.Made, h.MayMake, !s.w.commit.LeftNothing() || s.w.frozen.Place().HasBlock())
 }
 
 func (s *Session) restartInherited(h *takeover.Heir) {
@@ -180,7 +181,7 @@ func (s *Session) restartInherited(h *takeover.Heir) {
 	}
 	w.txn, w.attempt = txn{}, attempt{}
 	w.clock.EndWait()
-	w.drawn, w.unmarked, w.sentWhole, w.recovered = h.Drawn, h.Unmarked, h.SentWhole || h.Marked, h.Unmarked // see checkTerms
+	w.history = interruption.Restarted(&h.Progress)
 	if len(w.unread()) == 0 && !w.Script.Active() {
 		w.clock.Answered()
 		h.NothingToRun()

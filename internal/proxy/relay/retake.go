@@ -232,7 +232,7 @@ func (s *Session) awaitsClaim() bool {
 // maySetLocksAside reports whether the attempt is a replay that a rollback would leave with just the locks that it began with.
 func (s *Session) maySetLocksAside() bool {
 	w := s.w
-	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.recovered && w.HasBlock() && w.epilogue == notSent && w.commit.Covered() &&
+	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.history.Recovered() && w.HasBlock() && w.epilogue == notSent && w.commit.Covered() &&
 		w.flags&(effects.Opaque|effects.CopyIn) == 0
 }
 

@@ -56,7 +56,7 @@ func (s *Session) mayNeedRole(name string) bool {
 // addWithRights is add for such a setting. A value that names an object takes a right to that, so a second try has the session's role.
 func (b setBatch) addWithRights(name string, value *string) {
 	s, otherwise := b.s, "none"
-	if role, has := s.settings.Get("role"); has && s.w.misfits == 1 {
+	if role, has := s.settings.Get("role"); has && s.w.history.Misfits() == 1 {
 		otherwise = role
 	}
 	b.Send()

@@ -26,7 +26,7 @@ func (s *Session) route() {
 			if r.cfg.SessionConsistency {
 				ticket = s.seen.Floor()
 			}
-			if w.proof.Ask(&r.frontier, w.avoid.TicketOr(ticket), &s.seen, r.now); !w.recovered {
+			if w.proof.Ask(&r.frontier, w.avoid.TicketOr(ticket), &s.seen, r.now); !w.history.Recovered() {
 				w.proof.Hope(&r.frontier, r.catalogs.Ticket(), w.shape.Quick())
 			}
 		}
@@ -118,6 +118,6 @@ func (r *Relay) successor() string {
 
 // servesAlone reports whether the primary should serve a read that a replica could.
 func (r *Relay) servesAlone(w *work) bool {
-	return w.proof.Ticket() == 0 && !w.recovered && w.joinable == 0 && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
+	return w.proof.Ticket() == 0 && !w.history.Recovered() && w.joinable == 0 && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
 		w.stackable() && !r.cfg.SessionConsistency && !r.frontier.Latest.Hold
 }

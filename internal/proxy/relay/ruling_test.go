@@ -32,7 +32,7 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 		w.relay.cfg.ReplicaReads = false
 		c.knows(readCount)
 		c.s.Receive(request)
-		w.playUntil(func() bool { return c.s.w.unmarked })
+		w.playUntil(func() bool { return c.s.w.history.Unmarked() })
 		db := c.s.class.db
 		c.s.w.relied[0].query = db.Analyzer().Analyze([]byte("select f()"), effects.Lexing{})
 		*db.Changing() = effects.Changes{All: true}

@@ -172,20 +172,17 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 		p.Crashes, p.Reruns = h.Crashes, h.Reruns
 	}
 	p.Active, p.Cut, p.Lost, p.Untold, p.FailedBefore = true, p.Cut || w.oversized != nil, w.lost.Cause(), w.lost.Untold(), w.lost.FailedBefore()
-	p.Ran, p.Acted, p.Unmarked, p.Cancelled = !w.between(), w.acted || w.snapshot, w.unmarked, w.cancelled()
-	p.SentWhole, p.Computed, p.ForgotDraws = w.sentWhole, w.doubts.Computed(), w.forgotDraws
+	p.Ran, p.Cancelled = !w.between(), w.cancelled()
+	p.Computed, p.ForgotDraws = w.doubts.Computed(), w.forgotDraws
 	s.kept.NoteTimes(&p.Times, new(s.waitSoFar()), w.HasBlock(), w.blockAt)
-	if p.MadeNames = w.madeEarlier.With(&w.delta); w.doubts.NewList() != "" {
+	if w.history.Save(p, &w.delta, w.snapshot); w.doubts.NewList() != "" {
 		p.MayMake = append(p.MayMake, w.doubts.NewList())
-	}
-	if p.Drawn = w.delta.Advanced; len(w.drawn) > 0 {
-		p.Drawn = append(w.drawn[:len(w.drawn):len(w.drawn)], p.Drawn...)
 	}
 
 	live, start, portals := &w.cursor, &w.cursor, &w.portals
 	if p.Ran {
-		known := w.live
-		if p.Owed = w.owed; w.wait != forVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
+		known := *w.frozen.Place()
+		if p.Owed = w.frozen.Owed(); w.wait != forVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
 			known, p.Owed = w.clientsPlace()
 		}
 		known, p.Owed = w.placeAfterLoss(known, p.Owed)
@@ -303,7 +300,7 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 // touchCommits follows news of the catalog, which bears on the checkpoints of commits that are under way.
 func (r *Relay) touchCommits() {
 	for _, s := range r.active {
-		if s.w.commit.Token != 0 || s.w.unmarked {
+		if s.w.commit.Token != 0 || s.w.history.Unmarked() {
 			s.kept.Touch()
 		}
 	}

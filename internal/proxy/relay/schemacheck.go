@@ -73,7 +73,7 @@ func (s *Session) putsOffCheck() bool {
 		return false
 	}
 	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
-	if w.HasBlock() && !w.recovered && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
+	if w.HasBlock() && !w.history.Recovered() && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.Watched() && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck
 	}
@@ -188,7 +188,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db, checks := s.w, s.class.db, &s.backend.checks
-	able := w.lone && !w.avoid.Stacks() && !w.recovered && !w.journal.Dropped() && w.shape.Quick() &&
+	able := w.lone && !w.avoid.Stacks() && !w.history.Recovered() && !w.journal.Dropped() && w.shape.Quick() &&
 		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
 	return (w.seat.Limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
 }

@@ -345,5 +345,5 @@ func (s *Session) missedSequence(oid uint32, code []byte) {
 }
 
 func (s *Session) loseSequences() {
-	s.w.delta.LoseSequences(&s.sequences, s.w.drawn, !s.w.out.Unproven())
+	s.w.delta.LoseSequences(&s.sequences, s.w.history.Drawn(), !s.w.out.Unproven())
 }

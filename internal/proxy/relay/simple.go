@@ -167,7 +167,7 @@ func (s *Session) runPiece() {
 	case w.backendBlock.Wrapped():
 		// The commit follows at once, unless a replay must be verified first.
 	default:
-		w.unmarked = w.unmarked || !w.replica && w.flags&effects.Writes == 0
+		w.history.Ends(!w.replica && w.flags&effects.Writes == 0)
 		s.checkSchema(exchange.Optional)
 		s.sendEpilogue()
 		s.endSegment()

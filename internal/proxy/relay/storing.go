@@ -20,7 +20,7 @@ type storingKey struct {
 // factsForHash returns what must be asked to know it.
 func (s *Session) factsForHash() probe.Facts {
 	w, b := s.w, s.backend
-	if b.storing.own = s.eagerSettings().Storing; s.pin != 0 || w.stale || w.recovered || w.flags&lasting != 0 ||
+	if b.storing.own = s.eagerSettings().Storing; s.pin != 0 || w.stale || w.history.Recovered() || w.flags&lasting != 0 ||
 		len(w.doubts.Computed()) > 0 || b.reuse.MayHaveAnySetting() || w.delta.Touches(eager.IsStoring) {
 		b.storing.own = 0
 	}

@@ -14,7 +14,7 @@ func (s *Session) survey() bool {
 		w.shape = s.class.Shape(s.shapeKey(w.first))
 	}
 	req := placing.Request{First: w.first, Input: w.unread(), Trusted: !w.avoid.Distrusted(), HasPortals: !w.portals.empty()}
-	if r.cfg.ReplicaReads && w.singly == 0 && w.proof.Ticket() == 0 && !w.avoid.Trains() && !w.recovered {
+	if r.cfg.ReplicaReads && w.singly == 0 && w.proof.Ticket() == 0 && !w.avoid.Trains() && !w.history.Recovered() {
 		req.MostInTrain = r.cfg.StackDepth
 	}
 	found, done := placing.Survey{}, true

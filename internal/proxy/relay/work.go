@@ -13,10 +13,10 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/seal"
-	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
@@ -50,14 +50,13 @@ const (
 
 // work is the state of a session that is not idle. Idle sessions have none.
 type work struct {
-	index      int // in Relay.active
-	wait       wait
-	pumping    bool
-	since      time.Duration // when the wait began
-	reprieve   reprieve
-	cancelOwed time.Duration // the value of began for a request whose cancel has to wait
-	cancelSent time.Duration // the same, for one whose backend was signalled
-	sawRow     bool          // since the last CommandComplete
+	index    int // in Relay.active
+	wait     wait
+	pumping  bool
+	since    time.Duration // when the wait began
+	reprieve reprieve
+	cancel   interruption.Cancel
+	sawRow   bool // since the last CommandComplete
 
 	journal  replay.Journal // what lies before the cursor is kept for a replay
 	reserved int            // of the relay's memory, for a large message
@@ -93,29 +92,16 @@ type txn struct {
 	answeredTo int          // the place in the input up to which the client has had whole answers
 	awaited    dialogue.Unanswered
 
-	initial  *session.Parameters // as they stood when it began
-	attempts int
-	listing  forecast.Listing
+	initial *session.Parameters // as they stood when it began
+	listing forecast.Listing
 
 	firstJudged effects.Version // of the catalog
-
-	ran       bool // an earlier attempt has executed statements
-	acted     bool // some attempt has executed one that may be more than a read
-	cutShorts int  // replays that have started over after a timeout
-	misfits   int  // backends that have refused the session's settings
-	unmarked  bool // an attempt on the primary could commit without a marker
-	sentWhole bool // by an earlier worker, which took none of it to act outside the transaction
 
 	forgotDraws  bool  // by DISCARD SEQUENCES, which no rollback undoes
 	loginDenials uint8 // see metAnothersSetting
 
-	// What the client knew when the backend was lost.
-	live        cursor
-	known       []session.Change
-	owed        bool               // it awaits a reply to something that was sent
-	madeEarlier takeover.MadeNames // by earlier attempts, of which it has seen replies
-	recovered   bool               // it has outlived a backend
-	drawn       []uint32           // sequences that earlier attempts advanced
+	history interruption.History
+	frozen  interruption.Frozen
 }
 
 // attempt is what holds for one run of a transaction on one backend.

@@ -10,7 +10,7 @@ import (
 // mayStackWrite reports whether the request may share a backend with other writes.
 func (s *Session) mayStackWrite() bool {
 	w := s.w
-	return w.lone && !w.avoid.Stacks() && !w.recovered && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
+	return w.lone && !w.avoid.Stacks() && !w.history.Recovered() && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
 }
 
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
