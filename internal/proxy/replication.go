@@ -12,6 +12,7 @@ import (
 
 	"holdfast/internal/proxy/netloop"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
 	"holdfast/internal/shared/wait"
@@ -58,7 +59,7 @@ func (p *Proxy) tunnel(d *netloop.Dialogue, c *login.Client) {
 
 // awaitSafe returns once no failover can lose what the primary of that epoch has shown by now.
 func (p *Proxy) awaitSafe(ctx, epoch context.Context) error {
-	var showing relay.Showing
+	var showing route.Showing
 	for pause := 200 * time.Microsecond; !onLoop(p, func() bool { return p.relay.IsSafe(&showing) }); pause = min(2*pause, 20*time.Millisecond) {
 		if err := wait.Sleep(ctx, pause); err != nil {
 			return err

@@ -57,7 +57,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 	}
 	for _, q := range c.Quotas {
 		least, most, weight := q.Values()
-		s.relay.Quotas = append(s.relay.Quotas, relay.Quota{
+		s.relay.Quotas = append(s.relay.Quotas, pool.Rule{
 			User: q.User, Database: q.Database, Quota: pool.Quota{Least: float64(least) / 100, Most: float64(most) / 100, Weight: weight},
 		})
 	}

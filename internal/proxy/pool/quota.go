@@ -96,3 +96,27 @@ func (s *Scheduler) keptForOthers(own *quota) (kept int) {
 	}
 	return kept
 }
+
+// Rule is a quota for the sessions of a user in a database. Either may be empty, for any.
+type Rule struct {
+	User, Database string
+	Quota
+}
+
+// Rules are tried in order.
+type Rules []Rule
+
+// Quotas returns theirs, for SetQuotas.
+func (rules Rules) Quotas() (quotas []Quota) {
+	for _, rule := range rules {
+		quotas = append(quotas, rule.Quota)
+	}
+	return quotas
+}
+
+// Match returns the index for Assign.
+func (rules Rules) Match(user, database string) int {
+	return slices.IndexFunc(rules, func(q Rule) bool {
+		return (q.User == "" || q.User == user) && (q.Database == "" || q.Database == database)
+	})
+}

@@ -207,7 +207,7 @@ func (s *Session) abandon() {
 	case s.pin != 0:
 		b.reuse.Taint()
 	case !started, w.seat.Followed() && len(b.users) > 1:
-	case w.read, w.onlyPrepared():
+	case w.plan.Read(), w.onlyPrepared():
 		s.endSegment()
 	case w.flight.Pending() > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
 		b.reuse.Taint()

@@ -54,7 +54,7 @@ func (s *Session) countTraffic() {
 		}
 	case !w.executed: // it has only prepared a statement, which is counted when it runs
 	case w.commit.Logged, w.commit.ByItself(), w.flags&effects.Opaque != 0, w.out.Len() == 0: // it has waited for the standbys anyway, or says nothing
-	case w.read || s.leavesNothing():
+	case w.plan.Read() || s.leavesNothing():
 		traffic.Reads++
 	default:
 		traffic.Inside++ // it keeps its backend likewise

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/proof"
@@ -82,18 +83,7 @@ type Backend struct {
 }
 
 // Greeting is what a backend said when it was opened.
-type Greeting struct {
-	PID        uint32
-	Started    int64
-	Parameters map[string]string
-	Isolation  string // default_transaction_isolation
-	EndToEnd   bool   // the server sees the proxy's own address and port, so no relay can have closed the connection in its name
-	Loopback   bool   // so no packet is lost
-
-	RoleOID, DatabaseOID uint32 // zero if the Identity has none
-	Rows                 uint64 // on a standby, as in control.Outset
-	Notices              []byte
-}
+type Greeting = lifecycle.Greeting
 
 // Connected hands the backend its connection.
 func (b *Backend) Connected(link Link, g Greeting) {
@@ -108,12 +98,10 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	case b.State != pool.Dialing:
 		link.Close()
 	case b.standby != b.replica:
-		b.Node.Rest(r.now + dialRetry)
+		b.Node.Rest(r.now + lifecycle.DialRetry)
 		b.retire()
 	default:
-		if !b.replica {
-			b.class.primaryFailedAt = 0
-		}
+		b.class.dials.Succeeded(b.replica)
 		// The server may have been restarted into another epoch while we dialled.
 		// If this one still stands after the login, it was not.
 		b.enter(pool.Unconfirmed)
@@ -504,7 +492,7 @@ func (b *Backend) orphan(s *Session) {
 		if e.s != s {
 			continue
 		}
-		e.wasted = e.role != exchange.Optional && s.w.read // the replies to a prelude come only with the read's
+		e.wasted = e.role != exchange.Optional && s.w.plan.Read() // the replies to a prelude come only with the read's
 		if e.s = nil; e.role != exchange.Client && s.w.seat.LeadsWrites() {
 			e.role = exchange.Optional // whatever fails, it leaves the backend fit for the rest of the stack
 		}

@@ -18,8 +18,8 @@ import (
 // asRun sums the attempt up for its basis.
 func (w *work) asRun() replay.Run {
 	return replay.Run{
-		Flags: w.flags, Dropped: w.journal.Dropped(), Read: w.read, Uncovered: !w.commit.Covered(), Verifying: w.journal.Verifying(),
-		Snapshot: w.snapshot && w.executed && (!w.onlyReads || w.journal.Told()),
+		Flags: w.flags, Dropped: w.journal.Dropped(), Read: w.plan.Read(), Uncovered: !w.commit.Covered(), Verifying: w.journal.Verifying(),
+		Snapshot: w.snapshot && w.executed && (!w.plan.OnlyReads() || w.journal.Told()),
 	}
 }
 

@@ -25,16 +25,27 @@ func (r *Relay) report() {
 	r.world.Report(report)
 }
 
-func (s *Session) busy() bool { return s.w.started && !s.w.replica || s.w.history.Recovered() }
+func (w *work) busy() bool { return w.started && !w.replica || w.history.Recovered() }
 
 // Busy returns the number of transactions that are running on the primary or
 // recovering, in one database or with "" in all.
 func (r *Relay) Busy(database string) int {
 	n := 0
 	for _, s := range r.active {
-		if s.busy() && (database == "" || database == s.class.Database) {
+		if s.w.busy() && (database == "" || database == s.class.Database) {
 			n++
 		}
 	}
 	return n
+}
+
+func (r *Relay) applyQuotas() {
+	r.sched.SetQuotas(r.cfg.Quotas.Quotas())
+	for _, c := range r.classes {
+		r.assignQuota(c)
+	}
+}
+
+func (r *Relay) assignQuota(c *class) {
+	r.sched.Assign(c.Class, r.cfg.Quotas.Match(c.User, c.Database))
 }

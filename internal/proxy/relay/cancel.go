@@ -82,13 +82,13 @@ func (s *Session) cancel() {
 		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
 		w.delegate.GiveUp()
 	case w.wait == forNews: // it comes too late
-	case w.wait == forVerdict, w.started && !w.read && w.journal.Verifying():
+	case w.wait == forVerdict, w.started && !w.plan.Read() && w.journal.Verifying():
 		w.cancel.PutOff(w.clock.Began()) // it may have committed, or the backend is still on its earlier statements
 	case w.seat.Limited() && w.flight.Pending() > 0:
 		w.cancel.PutOff(w.clock.Began()) // it ends in a moment, or runs again
 	case w.seat.Followed():
 		w.cancel.Signal(w.clock.Began()) // it is too late, unless the backend is lost
-	case w.joined > 0:
+	case w.train.Joined() > 0:
 		s.fail(failure.Canceled)
 	case w.flight.Pending() > 0 && b != nil && b.queue.Front().s == s:
 		b.evict() // a cancel hits whichever statement is running when it lands
@@ -96,7 +96,7 @@ func (s *Session) cancel() {
 		w.cancel.Signal(w.clock.Began())
 	case !w.started && w.wait == forRoom:
 		w.cancel.PutOff(w.clock.Began()) // its transaction may have committed, with only the Sync left to answer
-	case w.read, !w.started && w.wait != forInput:
+	case w.plan.Read(), !w.started && w.wait != forInput:
 		s.fail(failure.Canceled)
 	case w.flight.Pending() > 0 && b != nil:
 		w.cancel.PutOff(w.clock.Began()) // it is behind another session's commit
@@ -131,7 +131,7 @@ func (w *work) cancelled() bool {
 // stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
 func (s *Session) stoppedByCancel() bool {
 	w := s.w
-	if w.clock.Began() == 0 || !w.cancel.Owed(w.clock.Began()) && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.read || w.seat != placing.Alone) {
+	if w.clock.Began() == 0 || !w.cancel.Owed(w.clock.Began()) && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.plan.Read() || w.seat != placing.Alone) {
 		return false
 	}
 	if s.caughtUp() {
@@ -219,10 +219,10 @@ func (s *Session) outlastsCancel() bool {
 		return false
 	}
 	w := s.w
-	if w.read && !w.callsCode {
+	if w.plan.Read() && !w.plan.CallsCode() {
 		return w.cancel.Signalled(w.clock.Began())
 	}
-	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.read || w.seat == placing.Alone)
+	return w.missedSignal() && w.flight.Asked() > 0 && !w.flight.Copying() && (w.plan.Read() || w.seat == placing.Alone)
 }
 
 // stopWastedReads cancels long reads whose result nobody will get, and what has outlasted its cancel.

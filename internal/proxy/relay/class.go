@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/custom"
+	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
@@ -46,11 +47,10 @@ type class struct {
 	db         *database
 	sessions   int
 	emptyAt    time.Duration // when its last session left
-	failedAt   time.Duration // when a login of a backend last did
+	dials      lifecycle.Dials
 	probePause proof.Pause
 
-	primaryFailedAt time.Duration // when a login on the primary last failed, or zero if one has succeeded since
-	askingForRoom   bool
+	askingForRoom bool
 
 	names           custom.Class
 	samples         warm.Samples

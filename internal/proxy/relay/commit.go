@@ -81,10 +81,10 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
-	if commits && !w.read && !s.verified() || marked && (!s.admitted(false) || !s.betweenRows()) {
+	if commits && !w.plan.Read() && !s.verified() || marked && (!s.admitted(false) || !s.betweenRows()) {
 		return false
 	}
-	if commits && !w.read && s.yieldsToReplays(nil) { // a new epoch begins with the fleet's replays
+	if commits && !w.plan.Read() && s.yieldsToReplays(nil) { // a new epoch begins with the fleet's replays
 		s.waitAtGate()
 		return false
 	}
@@ -319,7 +319,7 @@ func (s *Session) finish() {
 		b.resume()
 	}
 	switch {
-	case s.mayRunAgainAlone():
+	case w.overran && s.undo().MayRunAgain():
 		s.runAgainAlone()
 	case w.replica, w.out.Unproven():
 		w.released = b

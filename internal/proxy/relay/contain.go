@@ -50,7 +50,7 @@ func (s *Session) endAfterPanic(b *Backend) {
 		others = b.evacuate()
 	}
 	// Some drivers run a statement again after a FATAL alone.
-	if w := s.w; !s.closed && s.told != nil && w != nil && w.clock.Began() != 0 && !w.read {
+	if w := s.w; !s.closed && s.told != nil && w != nil && w.clock.Began() != 0 && !w.plan.Read() {
 		s.client.Interrupt(s.report(failure.CommitUnknown))
 		s.request.TellDoubt()
 	}

@@ -100,9 +100,9 @@ func (s *Session) returnsCursors(stmts []effects.Statement, bind []byte, ahead b
 func (s *Session) checkCursors(stmts []effects.Statement, bind []byte) step {
 	switch w := s.w; {
 	case !s.returnsCursors(stmts, bind, !w.started):
-	case w.read:
+	case w.plan.Read():
 		return step{kind: restartAsWrite}
-	case w.lone && !w.avoid.Stacks():
+	case w.plan.LoneWrite() && !w.avoid.Stacks():
 		return step{kind: restartUnstacked}
 	case !s.mayPin():
 		return waitUntil(forPin)

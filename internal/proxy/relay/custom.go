@@ -48,7 +48,7 @@ func (o *asking) MeetsOwnChanges() bool { return o.w.query != nil && o.w.schema.
 
 func (o *asking) IsAllOfIt() bool {
 	w := o.w
-	return w.read || w.lone || w.Script.Active() && len(w.Script.Query().Statements) == 1
+	return w.plan.Read() || w.plan.LoneWrite() || w.Script.Active() && len(w.Script.Query().Statements) == 1
 }
 
 func (o *asking) IsPastMoving() bool {
@@ -95,7 +95,7 @@ func (o *pooled) Configured(name string) (int64, bool) {
 
 func (o *pooled) MayOpenPrimary() bool {
 	c := o.class
-	return (c.primaryFailedAt == 0 || o.r.now-c.primaryFailedAt >= time.Minute) && c.planLogin().obstacle == ""
+	return (c.dials.PrimaryFailedAt() == 0 || o.r.now-c.dials.PrimaryFailedAt() >= time.Minute) && c.planLogin().obstacle == ""
 }
 
 // movable reports whether the transaction may start over on another backend.

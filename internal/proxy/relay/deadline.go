@@ -111,7 +111,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.wakeToRefuse(failure.TooManyPins)
 		} else if !w.started && s.backend != nil && r.now-w.since >= pool.Stall && s.class.Primary.First() != nil {
 			s.release() // those who have the pins may need another backend to get on
-			w.servedFor = 0
+			w.turn.GaveBack()
 		}
 	}
 }

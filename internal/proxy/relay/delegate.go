@@ -7,7 +7,6 @@ import (
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
@@ -51,14 +50,6 @@ func (s *Session) delegate(read singleRead) {
 	own.activate()
 	own.w.journal.Take(read.Whole, true)
 	own.wake()
-}
-
-// shapeKey keeps a delegate's reads apart for the pool, which takes a block's first statement to be as slow as the whole block.
-func (s *Session) shapeKey(q *effects.Query) uint64 {
-	if s.serves != nil {
-		return ^q.ShapeID
-	}
-	return q.ShapeID
 }
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.

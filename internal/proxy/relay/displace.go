@@ -5,17 +5,13 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/effects"
 )
 
-// mayBeTakenBack reports whether a rollback would leave nothing of the attempt, and its client has seen nothing that a second run could contradict.
-func (s *Session) mayBeTakenBack() bool {
-	const lasting = effects.SeesTimeout | effects.Holds | effects.Opaque | effects.Schema
+// undo gathers what decides whether the attempt can start over.
+func (s *Session) undo() placing.Undo {
 	w := s.w
-	return s.rollbackUndoesAll() && w.flags&lasting == 0 && w.basis.Locks() == replay.Unlocked && !w.journal.Dropped() && !w.journal.Verifying() &&
-		!w.flight.Copying() && (!w.journal.Told() || !w.displacement.ShowsData())
+	return placing.Undo{Commit: &w.commit, Journal: &w.journal, Basis: &w.basis, Displacement: &w.displacement, Flags: w.flags, Pinned: s.pin != 0, Copying: w.flight.Copying()}
 }
 
 // mayMakeWay reports whether the backend is working for one client, who could start over.
@@ -26,7 +22,7 @@ func (b *Backend) mayMakeWay() bool {
 	s := b.users[0]
 	w := s.w
 	return s.isClients() && s.told != nil && !s.request.PartlyDone() && !s.locks.Any() && !placing.EndsWaits(w.first) &&
-		!w.seat.Limited() && !w.seat.Followed() && !w.cancelled() && !w.erred && s.mayBeTakenBack()
+		!w.seat.Limited() && !w.seat.Followed() && !w.cancelled() && !w.erred && s.undo().MayTakeBack()
 }
 
 // isClients is false for the proxy's own sessions.
@@ -52,7 +48,7 @@ func (r *Relay) findWaiters(q pool.FindWaiters) {
 // madeWay takes the error of a cancel. It reports whether that was the proxy's, and the transaction is to start over.
 func (s *Session) madeWay() bool {
 	w := s.w
-	if !w.displacement.Signalled() || !s.mayBeTakenBack() {
+	if !w.displacement.Signalled() || !s.undo().MayTakeBack() {
 		return false
 	}
 	if w.respite.Owe(); w.HasBlock() {

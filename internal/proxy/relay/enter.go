@@ -22,7 +22,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	if w.dead() {
-		w.failInPlace()
+		w.plan.FailInPlace()
 	}
 	if s.doom.Cause() != nil {
 		s.fail(s.doom.Cause())
@@ -64,7 +64,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts, bind) {
 		return false
 	}
-	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.lone && r.frontier.Latest.Hold); !w.journal.Verifying() {
+	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold); !w.journal.Verifying() {
 		w.clock.EndWait()
 	}
 	if !w.started {
@@ -74,7 +74,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			s.failBlock()
 			return false
 		}
-		if w.history.RanBefore() && w.snapshot && !w.onlyReads {
+		if w.history.RanBefore() && w.snapshot && !w.plan.OnlyReads() {
 			s.fail(failure.NotReplayed(replay.SnapshotIsolation)) // the server's default has changed
 			return false
 		}
@@ -127,9 +127,9 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 	w := s.w
 	for i := range stmts {
 		switch st := &stmts[i]; {
-		case w.read && !effects.ProvenRead(st):
+		case w.plan.Read() && !effects.ProvenRead(st):
 			return step{kind: restartAsWrite}
-		case w.borrower != nil && !w.read && !placing.StackableWrite(st): // what it has borrowed may no longer do
+		case w.borrower != nil && !w.plan.Read() && !placing.StackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.history.Unmarked() && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.history.SentWhole()) && st.Flags&effects.Outside != 0):
 			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read

@@ -3,15 +3,10 @@ package relay
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 )
-
-// carryLimit is how long a backend is kept for a standby that the new primary
-// has not listed. One that follows is listed within about two heartbeats.
-const carryLimit = time.Second
 
 // changeOver gives up the backends and the plans that came from the old
 // primary's history, and gets ready for the sessions that have been waiting.
@@ -31,8 +26,12 @@ func (r *Relay) changeOver() {
 		}
 		s.w.avoid.NewEpoch()
 		switch s.w.wait {
-		case forSafe:
-			s.outlivedEpoch()
+		case forSafe: // its held replies can no longer be proven
+			if b := s.w.released; b != nil && !s.w.replica {
+				s.interrupted(b, nil)
+			} else {
+				s.rerun()
+			}
 		case forBackend, forFresh:
 			s.wake()
 		case forVerdict:
@@ -73,7 +72,7 @@ func (b *Backend) vacate() bool {
 		return false // its node may be ahead of the fork
 	}
 	if b.reuse.Tainted() || b.paused || b.rest > 0 || b.cancels > 0 || slices.ContainsFunc(users, func(s *Session) bool {
-		return s.w == nil || !s.w.started || !s.w.read || !s.w.flight.Draining() || s.w.flight.Open() || s.pin != 0
+		return s.w == nil || !s.w.started || !s.w.plan.Read() || !s.w.flight.Draining() || s.w.flight.Open() || s.pin != 0
 	}) {
 		return false
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"holdfast/internal/proxy/relay/lifecycle"
 )
 
 // All times in these tests are simulated.
@@ -65,7 +67,7 @@ func TestCarriedBackendsThatDoNotFitAreClosed(t *testing.T) {
 			c.spoil(w)
 			w.promote()
 			readers.perTurn, writers.perTurn = 0.2, 0.05
-			w.play(carryLimit+100*time.Millisecond, readers, writers)
+			w.play(lifecycle.CarryLimit+100*time.Millisecond, readers, writers)
 			if slices.ContainsFunc(old, func(s *server) bool { return !s.eof }) || min(readers.served, writers.served) < 200 {
 				t.Errorf("one is still open, or only %d reads and %d writes were served", readers.served, writers.served)
 			}

@@ -16,7 +16,7 @@ var protocolFates = []fated{
 	{derived, "Session: r kept serial closed backend; work: index wait pumping since reserved", "they are the process's own"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
 	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns", "they speak of backends that are gone"},
-	{safelyLost, "Session: place largeShape promptChecks migrating; work: singly", "they choose among ways that are all right"},
+	{safelyLost, "Session: largeShape promptChecks migrating", "they choose among ways that are all right"},
 	{keptAsIs, "work: blockAt; Loss: untold failedBefore; Place: skip; Client: status open inherited savepoint", ""},
 	{summedUp, "Loss: cause", "lost"},
 	{byItsParts, "work: reprieve", ""},

@@ -53,12 +53,13 @@ func (r *Relay) askFrontier() time.Duration {
 	if !r.feed.Tend(r.now, r.view.Epoch != 0) {
 		return feed.Retry
 	}
-	readers := r.catchup.Waiting() + len(r.unsafe) + len(r.unshown)
-	r.frontier.ReadersWait(readers, r.catchup.Waiting() > 0 || r.frontier.Moving() && r.awaitsSafe() || len(r.unshown) > 0)
+	readers := r.catchup.Waiting() + r.unsafe.Len() + len(r.unshown)
+	r.frontier.ReadersWait(readers, r.catchup.Waiting() > 0 || r.frontier.Moving() && r.unsafe.OfReplicas() || len(r.unshown) > 0)
 	polling := r.sched.Count(pool.Unconfirmed) > 0
 	polling = polling || r.sched.Count(pool.Carried) > 0 && r.catchup.Diverted() > 0 // for a standby to be listed again
 	polling = polling || r.replays.Polls() || r.seals.Awaited()
-	r.frontier.Pace(r.unsafeFrom.primary || len(r.notifying) > 0 || r.logLag.StopsWrites(), r.unsafeFrom.open || r.logLag.StopsWrites())
+	held, open := r.unsafe.OfPrimary()
+	r.frontier.Pace(held || len(r.notifying) > 0 || r.logLag.StopsWrites(), open || r.logLag.StopsWrites())
 	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
 		if !r.frontier.Awaited(polling) {
 			r.counters.Heartbeats++

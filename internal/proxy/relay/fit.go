@@ -115,4 +115,4 @@ func (a *asker) HasLazySettings() bool {
 }
 
 // isStacked reports whether other requests share the backend, so that it cannot be asked and waited for.
-func (w *work) isStacked() bool { return w.seat != placing.Alone || w.joined > 0 }
+func (w *work) isStacked() bool { return w.seat != placing.Alone || w.train.Joined() > 0 }

@@ -139,7 +139,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 // heardWhatItLeaves reports whether the commit may be sent. One that survives its backend must not be the only word of what the transaction has left.
 func (s *Session) heardWhatItLeaves() bool {
 	w := s.w
-	return !w.doubts.RanUnnamed() || w.read || w.erred || s.caughtUp()
+	return !w.doubts.RanUnnamed() || w.plan.Read() || w.erred || s.caughtUp()
 }
 
 // lostOutOfSight names what the session loses with its backend, of the state that no analysis has shown.

@@ -1,19 +1,12 @@
 package relay
 
 import (
-	"slices"
-
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/route"
 )
 
-// A replica shows a commit as soon as it has it, and so does the primary while the frontier says
-// Hold. A failover could lose that commit, so their output rests on a route.Claim, and the outbox
-// keeps it until that is proven. A transaction whose backend or epoch ends first is recovered
-// as if those replies had never come.
-
-// quarantine is an attempt's wait for such a proof.
+// quarantine is an attempt's wait for the proof of its replies.
 type quarantine struct {
 	hold     deadline.Hold
 	vouch    rounds.Vouch
@@ -60,7 +53,9 @@ type heldReply struct {
 	ticket route.Ticket
 }
 
-func (h heldReply) valid() bool { return h.s.w != nil && h.s.w.out.Claim.Ticket == h.ticket }
+func (h heldReply) Release()                       { h.s.releaseProven() }
+func (h heldReply) Source() (replica, seated bool) { return h.s.w.replica, h.s.backend != nil }
+func (h heldReply) Waits() bool                    { return h.s.w != nil && h.s.w.out.Claim.Ticket == h.ticket }
 
 // askProof has releaseProven called once all that the session has heard by now may be proven.
 func (s *Session) askProof() {
@@ -77,24 +72,14 @@ func (s *Session) askProof() {
 	}
 	if claim := &w.out.Claim; claim.Ticket != r.frontier.LazyTicket() {
 		claim.Ticket, claim.Replica = r.frontier.LazyTicket(), w.replica
-		r.unsafe = append(r.unsafe, heldReply{s, claim.Ticket})
-		r.unsafeFrom.note(s)
+		r.unsafe.Add(heldReply{s, claim.Ticket})
 	}
 }
 
 // releaseSafe gives the clients all the replies that are proven by now.
 func (r *Relay) releaseSafe() {
 	r.releaseNotifications()
-	for i := 0; i < len(r.unsafe); i++ {
-		if held := r.unsafe[i]; held.valid() {
-			held.s.releaseProven()
-		}
-	}
-	r.unsafe = slices.DeleteFunc(r.unsafe, func(h heldReply) bool { return !h.valid() })
-	r.unsafeFrom = sources{}
-	for _, held := range r.unsafe {
-		r.unsafeFrom.note(held.s)
-	}
+	r.unsafe.Release()
 }
 
 // releaseProven lets the session go on if its claim is proven.
@@ -127,27 +112,5 @@ func (s *Session) releaseProven() {
 	}
 }
 
-// outlivedEpoch recovers a session whose held replies can no longer be proven.
-func (s *Session) outlivedEpoch() {
-	if b := s.w.released; b != nil && !s.w.replica {
-		s.interrupted(b, nil)
-	} else {
-		s.rerun()
-	}
-}
-
-// sources says where the replies came from that have been held since the last answer.
-type sources struct {
-	replica, primary bool
-	open             bool // a transaction on the primary, which keeps its backend meanwhile
-}
-
-func (from *sources) note(s *Session) {
-	from.replica, from.primary = from.replica || s.w.replica, from.primary || !s.w.replica
-	from.open = from.open || !s.w.replica && s.backend != nil
-}
-
-// awaitsSafe reports whether any reply of a replica is held.
-func (r *Relay) awaitsSafe() bool {
-	return r.unsafeFrom.replica && slices.ContainsFunc(r.unsafe, heldReply.valid)
-}
+// IsSafe is route.Showing.Safe, for output of the primary's that no session has.
+func (r *Relay) IsSafe(s *route.Showing) bool { return s.Safe(&r.frontier, r.world.Now()) }

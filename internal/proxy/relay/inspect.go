@@ -244,15 +244,15 @@ func (r *Relay) DescribeClients() []ClientInfo {
 
 // countOver counts a transaction whose client has its result.
 func (c *Counters) countOver(w *work) {
-	if c.Requests += uint64(w.joined); w.executed {
-		c.Transactions += 1 + uint64(w.joined)
+	if c.Requests += uint64(w.train.Joined()); w.executed {
+		c.Transactions += 1 + uint64(w.train.Joined())
 		if w.replica {
-			c.ReplicaReads += 1 + uint64(w.joined)
-		} else if w.read {
+			c.ReplicaReads += 1 + uint64(w.train.Joined())
+		} else if w.plan.Read() {
 			c.PrimaryReads++
 		}
-		if b := w.request.Backend; (w.replica || w.read) && b != nil && backendOf(b).inZone() {
-			c.ZoneReads += 1 + uint64(w.joined)
+		if b := w.request.Backend; (w.replica || w.plan.Read()) && b != nil && backendOf(b).inZone() {
+			c.ZoneReads += 1 + uint64(w.train.Joined())
 		}
 	}
 	if w.history.Recovered() && w.history.Replays() > 0 {

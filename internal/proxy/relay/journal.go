@@ -46,10 +46,10 @@ func (s *Session) charge() {
 	} else if size > 0 {
 		w.values.Forget() // its client may have seen none of them
 	}
-	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.joinable > 0 && w.replica {
+	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.train.Planned() && w.replica {
 		return
 	}
-	if w.read && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
+	if w.plan.Read() && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
 		return // it may have to run again with no fault
 	}
 	w.journal.Drop(&r.journals)

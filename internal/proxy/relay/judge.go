@@ -157,7 +157,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	case w.replica && s.backend != nil && db.Analyzer().ChangedSince(q, db.OnReplicas().Definitions):
 		s.rerunAlone()
 		return false
-	case w.read && !w.replica && w.avoid.Distrusted():
+	case w.plan.Read() && !w.replica && w.avoid.Distrusted():
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
 	case w.history.Replays() > 0 && w.Pos() <= w.frozen.Place().Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
@@ -178,13 +178,13 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	}
 	w.rely(relied{query: q, text: text, version: db.Analyzer().Version(), fresh: true})
 	if !db.Coming().Empty() && !w.seat.Shared() && q.DependsOn(db.Coming()) {
-		if w.stale = true; !w.surveyed {
+		if w.stale = true; !w.plan.Surveyed() {
 			w.avoid.Note(placing.ChangeComing)
 		}
 	}
 	var at effects.Changes
 	if !db.Changing().Empty() && q.DependsOn(db.Changing()) {
-		if at, w.stale = *db.Changing(), !w.seat.Shared(); !w.surveyed && !w.started {
+		if at, w.stale = *db.Changing(), !w.seat.Shared(); !w.plan.Surveyed() && !w.started {
 			w.avoid.Note(placing.ChangeUnderWay) // so it has a marker, and the backend to itself
 		}
 		if !w.replica && w.runsCode(q) {
@@ -195,7 +195,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 	if s.backend != nil && !w.replica && !w.HasBlock() && w.runsCode(q) {
 		w.avoid.Note(placing.MayWrite)
 	}
-	if !w.surveyed && db.OnReplicas().Outdated(db.Analyzer(), q) {
+	if !w.plan.Surveyed() && db.OnReplicas().Outdated(db.Analyzer(), q) {
 		w.avoid.Note(placing.ReplicasOutdated)
 	}
 	if w.refresh != 0 || s.pin == session.Unnamed {
@@ -352,7 +352,7 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	leaves := slices.ContainsFunc(more, func(st effects.Statement) bool {
 		return st.Flags&(effects.Holds|effects.Opaque) != 0 || len(st.Sets)+len(st.Sequences) > 0
 	})
-	harmless := w.read && (w.replica || provenReads(more))
+	harmless := w.plan.Read() && (w.replica || provenReads(more))
 	lacked := was.fresh && s.lacksSettings(more)
 	movable := s.movable() && !effects.AnyOf(is.Statements, effects.Outside|effects.SetsSequence)
 	if !harmless {

@@ -38,11 +38,11 @@ func (s *Session) mayYetCommit() bool {
 		at = w.frozen.Place()
 	}
 	mayWrite := !w.started || w.flags&markable != 0
-	if !w.read && (mayWrite && (!at.HasBlock() || w.commit.Ending()) || at.Script.Unfinished()) {
+	if !w.plan.Read() && (mayWrite && (!at.HasBlock() || w.commit.Ending()) || at.Script.Unfinished()) {
 		return true
 	}
 	// What is under way is a read, or will be rolled back.
-	inRead := w.read && !at.Script.Active()
+	inRead := w.plan.Read() && !at.Script.Active()
 	for msg := range wire.Messages(w.journal.In[at.Pos():]) {
 		switch kind := msg[0]; {
 		case kind == wire.Sync:

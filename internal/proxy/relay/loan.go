@@ -44,7 +44,7 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 	}
 	// A Query cannot share a transaction with the proxy's statement at no cost, unless it writes and so is wrapped anyway.
 	able := s.pin == 0 && len(stmts) == 1 && needed != &s.settings &&
-		(w.read && w.stackable() && !w.Script.Active() || s.mayStackWrite() && placing.StackableWrite(&stmts[0])) &&
+		(w.plan.Read() && w.stackable() && !w.Script.Active() || s.r.mayStackWrite(s.w) && placing.StackableWrite(&stmts[0])) &&
 		!slices.ContainsFunc(stmts[0].Gets, func(get effects.Setting) bool { return get.Param != 0 })
 	if able && !needed.Within(&c.latest) {
 		c.score = min(c.score+1, most)
@@ -60,7 +60,7 @@ func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) b
 // borrow sets, until the end of the transaction, the needed values that the backend lacks.
 func (s *Session) borrow(needed *session.Settings) {
 	role := exchange.Loan // the writes behind it are on their way to a commit, so the backend must not be given up
-	if s.w.read {
+	if s.w.plan.Read() {
 		role = exchange.Prelude
 	}
 	batch := s.batch(true, role)

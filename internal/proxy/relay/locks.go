@@ -36,7 +36,7 @@ func (w *work) noteAnswered() {
 // noteReplyTo follows a reply to the client's statement.
 func (w *work) noteReplyTo(e *expect) {
 	w.displacement.NoteReply(e.fx)
-	w.tenure.Replied(e.fx, !w.stale && !w.avoid.Distrusted(), w.flags, w.read)
+	w.tenure.Replied(e.fx, !w.stale && !w.avoid.Distrusted(), w.flags, w.plan.Read())
 }
 
 // noteLocksShown follows output that a client has been given for the first time. What a failover would cost it then goes into the forecast.

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
@@ -183,7 +184,7 @@ func (b *Backend) prove(g *Greeting) {
 	r, c := b.r, b.class
 	// A standby shows a commit before the primary does, so the lookups may miss what it had.
 	if g.RoleOID != c.Outset.RoleOID || g.DatabaseOID != c.Outset.DatabaseOID || b.replica && g.Rows != b.login.before.Rows {
-		b.Node.Rest(r.now + dialRetry)
+		b.Node.Rest(r.now + lifecycle.DialRetry)
 		b.retire()
 		r.refresh(c)
 		return

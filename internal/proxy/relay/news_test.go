@@ -152,7 +152,7 @@ func TestAHubsPositionWaitsForTheSignalsOfEarlierCommits(t *testing.T) {
 
 func TestAHubCountsAgainstNoQuota(t *testing.T) {
 	w := newSimulation(t, 1, 16)
-	one := Quota{User: "u", Quota: pool.Quota{Most: 0.01, Weight: 1}}
+	one := pool.Rule{User: "u", Quota: pool.Quota{Most: 0.01, Weight: 1}}
 	w.setQuotas(one)
 	c, other := w.newClient(), w.newClient()
 	for _, listen := range []string{"listen a", "unlisten a"} {

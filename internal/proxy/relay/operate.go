@@ -30,7 +30,7 @@ func (s *Session) holdsUpPause() bool {
 		if other.pin&session.AdvisoryLocks != 0 {
 			long = r.cfg.Hold / 2 // or holders that take turns at a lock would let each other go on for ever
 		}
-		return other.busy() && w.flight.Asked() > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
+		return other.w.busy() && w.flight.Asked() > 0 && w.flags&(effects.SessionLock|effects.Locks) != 0 && r.now-w.since >= long
 	})
 }
 

@@ -20,7 +20,7 @@ func (s *Session) outlineInto(t *outline.Txn) {
 	t.Analyzer, t.Query, t.Settings, t.Startup, t.Delta, t.Source = s.class.db.Analyzer(), w.query, &s.settings, &s.startup, &w.delta, (*source)(s)
 	t.Now, t.Flags, t.Pin, t.Greeted = s.r.now, w.flags, s.pin, s.told != nil
 	t.Started, t.Executed, t.Block, t.InBlock, t.Failed = w.started, w.executed, w.HasBlock(), w.inBlock(), w.Status() == wire.Failed
-	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.read, w.replica, w.stale
+	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.plan.Read(), w.replica, w.stale
 	t.Snapshot, t.SnapshotTaken, t.Queried = w.snapshot, w.snapshotTaken, w.queried
 }
 
@@ -60,9 +60,9 @@ func (o *serving) Computed() []string { return o.w.doubts.Computed() }
 
 func (o *serving) LoginFailed(replica bool) bool {
 	if replica {
-		return o.class.failedAt >= o.w.clock.Began()
+		return o.class.dials.FailedAt() >= o.w.clock.Began()
 	}
-	return o.class.primaryFailedAt >= o.w.clock.Began()
+	return o.class.dials.PrimaryFailedAt() >= o.w.clock.Began()
 }
 
 func (o *serving) Planning(of reuse.Aspect) uint64 {

@@ -23,7 +23,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 		if s.splitTrain() {
 			return
 		}
-		if w.lone {
+		if w.plan.LoneWrite() {
 			w.keepOutOfStacks() // there, nothing could slow it to its client's pace
 		}
 		switch untold := w.replica && !w.journal.Told() && !w.journal.Dropped(); {
@@ -46,7 +46,7 @@ func (s *Session) pass(p []byte, midMessage bool) {
 
 // noteResultSize follows a request that is over. A session that repeats a large read then spares the replica.
 func (s *Session) noteResultSize() {
-	if w := s.w; w.read && w.first != nil && w.passed >= holdBackUnproven {
+	if w := s.w; w.plan.Read() && w.first != nil && w.passed >= holdBackUnproven {
 		s.largeShape = w.first.ShapeID
 	} else if s.expectsLargeResult() {
 		s.largeShape = 0

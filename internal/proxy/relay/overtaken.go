@@ -7,7 +7,7 @@ import "slices"
 // held whole, and its check reports any such change. So a read runs again on the primary if a table of its has changed meanwhile.
 
 // plansLate reports whether the attempt is a replica's read that may plan queries long after it has taken its snapshot.
-func (w *work) plansLate() bool { return w.replica && w.callsCode && !w.cutShort }
+func (w *work) plansLate() bool { return w.replica && w.plan.CallsCode() && !w.cutShort }
 
 // overtaken reports whether a read on a replica may have met such a change. The agent has read the catalog for its check by now, if it could.
 func (s *Session) overtaken() bool {

@@ -64,7 +64,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 // open when its client is answered, and reports whether there was anything to ask.
 func (s *Session) sendAtRequestEnd() bool {
 	w := s.w
-	if !w.started || w.read || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
+	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
 	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()

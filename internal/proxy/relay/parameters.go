@@ -39,7 +39,7 @@ func (b *Backend) fixParameters() {
 		if b.queue.Len() == 0 || w == nil || !w.started {
 			continue
 		}
-		answered := w.read && w.flight.Draining() && w.flight.Asked() == 0 && w.backendStatus == wire.Idle
+		answered := w.plan.Read() && w.flight.Draining() && w.flight.Asked() == 0 && w.backendStatus == wire.Idle
 		if w.flight.Pending() == 0 || answered && b.queue.Front().s != s {
 			s.noteParameters()
 			w.paramsFixed = true

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
@@ -18,7 +19,9 @@ func TestAReadIsNotToldTheParameterOfOneThatHasLeftItsStack(t *testing.T) {
 	s, b := c.s, w.relay.backends[0]
 	s.activate()
 	s.backend, b.users = b, []*Session{s}
-	s.w.started, s.w.read, s.w.seat, s.w.backendStatus = true, true, placing.AmongReads, wire.Idle
+	read := &effects.Query{}
+	s.w.started, s.w.seat, s.w.backendStatus = true, placing.AmongReads, wire.Idle
+	s.w.plan.Survey(nil, &placing.Request{Simple: []byte{wire.Query}, First: read, Query: read, AtStart: true, MayBeRead: true}, &s.w.avoid, &s.w.train)
 	s.w.flight.Drain()
 	b.sendAlone(syncMessage, expect{role: exchange.Client})
 	s.send(syncMessage, exchange.Optional)

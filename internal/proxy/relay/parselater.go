@@ -1,29 +1,16 @@
 package relay
 
 import (
-	"bytes"
-	"time"
-
-	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
-// A program may drive many connections from one thread, and yet block in
-// PQprepare, as pgbench does. If its other connections hold every backend in
-// open transactions, none will come free. So a request that only prepares a
-// statement is answered here once the pool has stopped moving. The server sees
-// the text at its first use, and any error comes then.
-
-// stalledAfter is how long no backend may have come free.
-const stalledAfter = 2 * pool.Stall
-
 // mayParseLater reports whether the Parse at the cursor, of size n, need not wait for a backend.
 func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
-	return s.backend == nil && w.Status() != wire.Failed && !w.journal.Verifying() && bytes.HasPrefix(w.journal.In[w.Pos()+n:], syncMessage) &&
-		len(q.Statements) == 1 && q.Statements[0].Kind == effects.Plain && q.Statements[0].Flags&effects.Opaque == 0 && !q.Statements[0].ParseDraws &&
-		(w.stalled || s.r.serving() && s.class.Primary.Stuck() && max(s.class.Primary.StillFor(s.r.now), w.request.StillFor(s.r.now)) > stalledAfter)
+	return s.backend == nil && w.Status() != wire.Failed && !w.journal.Verifying() && placing.MayParseLater(q, w.journal.In[w.Pos()+n:]) &&
+		(w.stalled || s.r.serving() && placing.Stalled(&s.class.Primary, &w.request, s.r.now))
 }
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
@@ -34,12 +21,11 @@ func (w *work) onlyPrepared() bool {
 // leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.
 // asyncpg's prepare does that. Its locks go, as they would at a Sync.
 func (s *Session) leaveAfterPreparing() {
-	const patience = 250 * time.Millisecond // for a Bind that is on its way
 	r, w := s.r, s.w
 	if !w.onlyPrepared() || s.pin != 0 || w.out.Len() > 0 || w.journal.Verifying() {
 		return
 	}
-	if idle := r.now - w.since; idle >= patience || idle >= sweepEvery && s.class.Primary.First() != nil {
+	if placing.LeavesAfterPreparing(r.now-w.since, sweepEvery, &s.class.Primary) {
 		s.abandon()
 		s.endJournal()
 		s.wake()

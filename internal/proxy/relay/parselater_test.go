@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/control"
 )
 
@@ -35,7 +36,7 @@ func TestTheNextRequestDoesNotOverwriteATextThatHasBeenJudged(t *testing.T) {
 	blockQueue(w)
 	w.want("the block", preparer.query("begin"), "")
 	preparer.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: insertRow}, &pgproto3.Sync{}))
-	w.play(5 * stalledAfter)
+	w.play(5 * placing.StalledAfter)
 	w.want("the Parse", preparer.answer(), "")
 	preparer.s.Receive(encode(&pgproto3.Close{ObjectType: 'S', Name: "an older statement"}))
 	work := preparer.s.w
@@ -63,7 +64,7 @@ func TestAParseWaitsForTheServerWhileThePoolCanGrow(t *testing.T) {
 		early   bool
 	}{
 		"logins break":         {err: io.ErrUnexpectedEOF},
-		"the proxy is starved": {starved: 3 * stalledAfter},
+		"the proxy is starved": {starved: 3 * placing.StalledAfter},
 		"the server is full":   {err: failure.New(failure.CodeTooMany, "sorry, too many clients already"), early: true},
 	} {
 		w := &failingLogins{simulation: newSimulation(t, 1, 16)}
@@ -75,7 +76,7 @@ func TestAParseWaitsForTheServerWhileThePoolCanGrow(t *testing.T) {
 		w.err = c.err
 		preparer.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: insertRow}, &pgproto3.Sync{}))
 		w.now += c.starved
-		w.play(5 * stalledAfter)
+		w.play(5 * placing.StalledAfter)
 		w.err = nil
 		w.want(name, preparer.answer(), "")
 		if early := preparer.s.statements.Get([]byte("s")).Shape == 0; early != c.early {

@@ -9,7 +9,6 @@ import (
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 // Package pool decides who gets which backend. A session only leaves a request there
@@ -27,22 +26,8 @@ func (s *Session) enqueue() {
 // ask completes a request that says only where it may run, and queues it.
 func (s *Session) ask(req pool.Request) {
 	r, w := s.r, s.w
-	switch req.Place = r.now; {
-	case w.mayShare(req.Line != &s.class.Primary):
-		req.Kind = pool.ShortRead
-	case w.read:
-		req.Kind = pool.Read
-	case w.lone && w.avoid.Stacks():
-		req.Kind = pool.Write
-	case w.lone:
-		req.Kind = pool.ShortWrite
-	}
-	if w.clock.Began() != 0 && w.clock.Began() != w.servedFor { // a request's later transactions queue afresh
-		req.Place = r.sched.Place(w.clock.Began(), s.place, s.readyAt)
-	}
-	if s.timing().WaitedToPrepare() > 0 && w.clock.Began() != w.servedFor { // it is the second half of a statement
-		req.Place, req.Begun = min(req.Place, s.place), true
-	}
+	req.Kind = w.plan.Kind(req.Line != &s.class.Primary, &w.avoid)
+	req.Place, req.Begun = s.place.For(&w.turn, &r.sched, s.timing())
 	req.Begun = req.Begun || s.request.PartlyDone() || s.serves != nil || w.journal.Verifying()
 	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != reuse.Replace {
 		req.Backend = &b.Backend // see unmade.go
@@ -60,38 +45,26 @@ func (s *Session) ask(req pool.Request) {
 		w.shape.Name(w.first.Names)
 	}
 	req.UsesUp = w.first != nil && reuse.UsesUpBackend(w.first.Statements)
-	req.Owner, req.Shape, req.Urgent, req.Picky = (*asker)(s), w.shape, w.history.Recovered() || s.goesFirst(), !w.history.Recovered() && s.needing().Picky()
-	req.Urgent = req.Urgent || s.hub != nil && r.sched.AtQuota(s.class.Class) // its listener may have the last backend, and be waiting
-	if req.Displaced = w.respite.Take(); req.Displaced {
-		req.Urgent, req.Picky = false, s.needing().Picky()
-	} else if !req.Picky && placing.EndsWaits(w.first) {
-		req.Urgent = true
-	}
+	req.Owner, req.Shape = (*asker)(s), w.shape
+	first := s.goesFirst() || s.hub != nil && r.sched.AtQuota(s.class.Class) // a hub's listener may have the last backend, and be waiting
+	placing.Standing{First: w.first, Recovered: w.history.Recovered(), GoesFirst: first, Picky: s.needing().Picky(), Displaced: w.respite.Take()}.Rank(&req)
 	s.park(forBackend)
-	if w.request, w.alias = req, s.boundAlias(); !r.sched.Enqueue(&w.request, r.now) {
-		s.fail(failure.NoBackend)
-	}
-}
-
-// boundAlias returns the backends' name for the statement that the message at the cursor binds, if any.
-func (s *Session) boundAlias() string {
-	if msg := wire.First(s.w.unread()); !s.w.Script.Active() && msg != nil && msg[0] == wire.Bind {
-		body := wire.Body(msg)
-		body.String()
-		if st := s.statements.Get(body.String()); st != nil {
-			return st.Alias
+	w.request, w.alias = req, ""
+	if name, binds := placing.BoundName(w.unread()); binds && !w.Script.Active() {
+		if st := s.statements.Get(name); st != nil {
+			w.alias = st.Alias
 		}
 	}
-	return ""
+	if !r.sched.Enqueue(&w.request, r.now) {
+		s.fail(failure.NoBackend)
+	}
 }
 
 // keepPlace notes the end of a request, before readyAt does.
 func (s *Session) keepPlace() {
 	r, w := s.r, s.w
 	s.carried.EndRequest(&w.clock, r.now, r.cfg.Hold)
-	if s.place = r.sched.Place(w.clock.Began(), s.place, s.readyAt); w.servedFor == w.clock.Began() && w.request.Line == &s.class.Primary {
-		s.place = pool.AfterTurn(s.place, r.now)
-	}
+	s.place.Keep(&w.turn, &r.sched, w.clock.Began(), s.readyAt, r.now, w.request.Line == &s.class.Primary)
 }
 
 // asker is all that the scheduler and the survey may ask of a session.
@@ -164,7 +137,7 @@ func (r *Relay) grant(s *Session, b *Backend) {
 		b.discard()
 		s.w.request.Urgent = true // its turn has come
 		r.sched.Enqueue(&s.w.request, r.now)
-	case s.mayStackWrite():
+	case r.mayStackWrite(s.w):
 		r.stackWrites(s, b)
 	default:
 		r.attachAndStack(s, b)
@@ -175,7 +148,8 @@ func (r *Relay) grant(s *Session, b *Backend) {
 func (r *Relay) attach(s *Session, b *Backend, at placing.Seat) {
 	w := s.w
 	b.users, b.lastUser = append(b.users, s), s
-	s.backend, w.replica, w.seat, w.servedFor = b, b.replica, at, w.clock.Began()
+	s.backend, w.replica, w.seat = b, b.replica, at
+	w.turn.Served(&w.clock)
 	r.counters.Waited += r.now - w.since
 	b.reuse.ChosenFor(&w.needs)
 	b.markStart(s)

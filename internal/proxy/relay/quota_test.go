@@ -7,7 +7,7 @@ import (
 	"holdfast/internal/proxy/pool"
 )
 
-func (w *simulation) setQuotas(quotas ...Quota) {
+func (w *simulation) setQuotas(quotas ...pool.Rule) {
 	cfg := w.relay.cfg
 	cfg.Quotas = quotas
 	w.relay.Reconfigure(cfg)
@@ -27,7 +27,7 @@ func (w *simulation) inUseBy(users ...string) (n int) {
 func TestAMaximumHoldsForAllThatItCoversAndStarvesNone(t *testing.T) {
 	w := newSimulation(t, 1, 16)
 	crowds := []*crowd{w.newCrowd("u", insertRow, 50), w.newCrowd("u", readCount, 50), w.newCrowd("v", insertRow, 50)}
-	w.setQuotas(Quota{Database: "d", Quota: pool.Quota{Most: 0.125, Weight: 1}})
+	w.setQuotas(pool.Rule{Database: "d", Quota: pool.Quota{Most: 0.125, Weight: 1}})
 	for range 1000 {
 		for _, c := range crowds {
 			c.perTurn = 50
@@ -49,7 +49,7 @@ func TestAMaximumHoldsForAllThatItCoversAndStarvesNone(t *testing.T) {
 
 func TestAMinimumIsKeptFromTransactionsThatNeverEnd(t *testing.T) {
 	w := newSimulation(t, 1, 16)
-	w.setQuotas(Quota{User: "v", Quota: pool.Quota{Least: 0.5, Most: 1, Weight: 1}})
+	w.setQuotas(pool.Rule{User: "v", Quota: pool.Quota{Least: 0.5, Most: 1, Weight: 1}})
 	first, second := w.newCrowd("u", lockRow, 50), w.newCrowd("v", lockRow, 50)
 	w.rowHolder, first.perTurn, second.perTurn = &server{}, 50, 50
 	w.play(time.Second, first)
@@ -60,7 +60,7 @@ func TestAMinimumIsKeptFromTransactionsThatNeverEnd(t *testing.T) {
 
 func TestFloodsDivideTheShareByTheirWeights(t *testing.T) {
 	w := newSimulation(t, 1, 16)
-	w.setQuotas(Quota{User: "v", Quota: pool.Quota{Most: 1, Weight: 3}})
+	w.setQuotas(pool.Rule{User: "v", Quota: pool.Quota{Most: 1, Weight: 3}})
 	light, heavy := w.newCrowd("u", insertRow, 200), w.newCrowd("v", insertRow, 200)
 	light.perTurn, heavy.perTurn = 200, 200
 	w.play(2*time.Second, light, heavy)

@@ -70,7 +70,7 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 	for _, s := range b.evacuate() {
 		switch w, bystander := s.w, s != culprit || e.role != exchange.Prelude; {
 		case s.closed:
-		case bystander && (w == nil || !w.read):
+		case bystander && (w == nil || !w.plan.Read()):
 			s.interrupted(b, nil) // its commit may be on its way
 		case bystander:
 			s.rerunAlone()
@@ -227,7 +227,7 @@ func (w *work) clientsPlace() (live cursor, owed bool) {
 	}
 	if w.closedBy != nil || w.atCommit {
 		live.ReachEnd()
-	} else if w.joined > 0 {
+	} else if w.train.Joined() > 0 {
 		live = w.checkpoint // only its first request can fail
 	}
 	return live, owed

@@ -192,7 +192,7 @@ func TestALoneReadThatCallsAFunctionRunsAgainAtAnyLevel(t *testing.T) {
 	for c.s.Receive(simpleQuery(text)); !c.s.w.executed; {
 		w.turn(0.5)
 	}
-	w.want("it is serializable, and sent as a write", c.s.w.snapshot && !c.s.w.read, true)
+	w.want("it is serializable, and sent as a write", c.s.w.snapshot && !c.s.w.plan.Read(), true)
 	w.failOver()
 	w.want("the answer", c.answer(), "")
 }

@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
+	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/feed"
@@ -126,7 +127,7 @@ type Config struct {
 	Hold         time.Duration // the longest wait for a primary
 	QueueTimeout time.Duration // the longest wait for a backend
 
-	Quotas []Quota // a session has the first that matches
+	Quotas pool.Rules // a session has the first that matches
 
 	MaxClients        int
 	MaxMessage        int
@@ -165,14 +166,13 @@ type Relay struct {
 	variants  map[ownVariant]*session.Statement
 	texts     recentTexts // names and values of settings
 
-	active     []*Session // those that have work
-	spare      []*work
-	gated      []waiter // for a primary, a catalog or the end of a pause
-	yielded    []waiter // for the next turn
-	unsafe     []heldReply
-	unsafeFrom sources
-	fences     fence.List[*class]
-	notifying  []*Backend // those that hold notifications
+	active    []*Session // those that have work
+	spare     []*work
+	gated     []waiter // for a primary, a catalog or the end of a pause
+	yielded   []waiter // for the next turn
+	unsafe    proof.Held[heldReply]
+	fences    fence.List[*class]
+	notifying []*Backend // those that hold notifications
 
 	exposures    []*openExposure
 	visibility   proof.Visibility

@@ -166,7 +166,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		b := s.backend
 		w.draws.NoteRows()
 		w.noteReplyTo(e)
-		if s.pass(msg, false); s.backend == b && !w.read && !w.seat.Limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
+		if s.pass(msg, false); s.backend == b && !w.plan.Read() && !w.seat.Limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
 		}
 	}
@@ -259,7 +259,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		}
 	case w.overran && !w.cancelled(): // the error is of the proxy's making, and is seen only if the write cannot run again
 		told := s.request.Word(placing.ErrNotRunAgain)
-		if msg = told.Append(nil); !s.rollbackUndoesAll() {
+		if msg = told.Append(nil); !s.undo().UndoesAll() {
 			_ = s.report(told)
 		}
 	case string(code) == failure.CodeCanceled && w.displacement.Signalled() && !w.cancelled():

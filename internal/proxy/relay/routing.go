@@ -13,10 +13,10 @@ import (
 // route finds the session a backend, or parks it until there is one.
 func (s *Session) route() {
 	r, w := s.r, s.w
-	if !w.surveyed && !s.survey() {
+	if !w.plan.Surveyed() && !s.survey() {
 		return
 	}
-	if w.read && !w.avoid.Replicas() && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
+	if w.plan.Read() && !w.avoid.Replicas() && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
@@ -118,6 +118,6 @@ func (r *Relay) successor() string {
 
 // servesAlone reports whether the primary should serve a read that a replica could.
 func (r *Relay) servesAlone(w *work) bool {
-	return w.proof.Ticket() == 0 && !w.history.Recovered() && w.joinable == 0 && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
+	return w.proof.Ticket() == 0 && !w.history.Recovered() && !w.train.Planned() && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
 		w.stackable() && !r.cfg.SessionConsistency && !r.frontier.Latest.Hold
 }

@@ -247,7 +247,7 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 		o.Uncovered, o.OnlyOutside = byItself || !c.Covered(), !byItself && !c.Covered()
 	}
 	o.Proven, o.RolledBack = o.Marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.Uncovered
-	o.Locking = b != nil && !b.replica && !w.read && w.released == nil && c.Phase() != replay.Proven
+	o.Locking = b != nil && !b.replica && !w.plan.Read() && w.released == nil && c.Phase() != replay.Proven
 	o.Replied = (o.Marked && !c.Failed() && w.flags&effects.Outside == 0 || o.RolledBack && !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0)) &&
 		w.flight.Asked() == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= takeover.MaxReply && !live.Script.Unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
 	o.OnlyRead = s.listenerOnlyRead()

@@ -54,7 +54,7 @@ func (s *Session) needCheck(st *effects.Statement) {
 		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
 		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.Analyzer().Untriggered() // see sendCheck
 		w.owesDomains = true
-		w.draws.NeedsCheck(st, w.read)
+		w.draws.NeedsCheck(st, w.plan.Read())
 	}
 }
 
@@ -101,10 +101,10 @@ func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 
 // checkSchema sends the check that the session's statements need, and reports whether they needed one.
 func (s *Session) checkSchema(role exchange.Role) bool {
-	if !s.owesCheck() || s.w.read && s.backend.checks.gathering {
+	if !s.owesCheck() || s.w.plan.Read() && s.backend.checks.gathering {
 		return false
 	}
-	if s.w.read {
+	if s.w.plan.Read() {
 		role = exchange.Optional
 	}
 	s.sendCheck(sqlSchemaCheck, role)
@@ -137,7 +137,7 @@ func (b *Backend) domainsToCheck() [][]byte {
 	var domains []effects.Domain
 	for _, s := range b.users {
 		if s.w != nil && s.w.owesDomains {
-			onlyReads = onlyReads && s.w.read
+			onlyReads = onlyReads && s.w.plan.Read()
 			for _, on := range s.w.relied {
 				domains = analyzer.AppendDomains(domains, on.query)
 			}
@@ -150,7 +150,7 @@ func (b *Backend) domainsToCheck() [][]byte {
 // short, to wait for some reply. Without a check, those ahead of it would then wait for the agent.
 func (b *Backend) checkReads() {
 	last := b.last()
-	if b.checks.gathering = false; last == nil || !last.w.read || !last.w.flight.Draining() || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
+	if b.checks.gathering = false; last == nil || !last.w.plan.Read() || !last.w.flight.Draining() || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
 		return
 	}
 	if !last.w.flight.Open() {
@@ -167,7 +167,7 @@ func (b *Backend) checkReads() {
 // nobody may run behind it meanwhile. So it fails by the check, or else waits for the answer.
 func (s *Session) checkedForCommit(commits bool) bool {
 	w, b := s.w, s.backend
-	if w.owesDomains && !w.owesRefresh && !w.read && w.Status() != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
+	if w.owesDomains && !w.owesRefresh && !w.plan.Read() && w.Status() != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
 		w.check, w.unchecked = b.checks.Next(), 0
 	}
 	switch {
@@ -188,7 +188,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 func (s *Session) mayFailByCheck() bool {
 	const crowd = 32 // sessions, none of which can expect a sequence's values to have no gap
 	w, db, checks := s.w, s.class.db, &s.backend.checks
-	able := w.lone && !w.avoid.Stacks() && !w.history.Recovered() && !w.journal.Dropped() && w.shape.Quick() &&
+	able := w.plan.LoneWrite() && !w.avoid.Stacks() && !w.history.Recovered() && !w.journal.Dropped() && w.shape.Quick() &&
 		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
 	return (w.seat.Limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
 }

@@ -83,7 +83,7 @@ func (s *Session) mayPassPart() bool {
 			continue
 		}
 		switch q := s.quick(on.text); {
-		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.read:
+		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.plan.Read():
 			continue
 		case s.movable() && (q == nil || !effects.AnyOf(q.Statements, effects.Outside|effects.SetsSequence)):
 			s.rerunAlone()
@@ -109,7 +109,7 @@ func (s *Session) noteEnd() {
 	if w.seat != placing.Alone {
 		s.noteParameters()
 	}
-	if w.read && w.check != 0 {
+	if w.plan.Read() && w.check != 0 {
 		s.observeCost()
 		w.shape = nil
 	}
@@ -150,7 +150,7 @@ func (s *Session) mayLeadUnjudged() bool {
 // followsSuspect holds a read until those ahead of it have been judged, and runs it again if one of them never will be.
 func (s *Session) followsSuspect() bool {
 	switch b := s.backend; {
-	case !s.w.read || s.pin != 0:
+	case !s.w.plan.Read() || s.pin != 0:
 		return false
 	case s.w.behindLeaver && b.reuse.WasLeftUnjudged():
 		s.rerun()

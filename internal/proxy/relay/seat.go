@@ -14,10 +14,10 @@ import (
 
 // queuing is a request's turn at a backend, over all its transactions.
 type queuing struct {
-	request   pool.Request  // its latest
-	alias     string        // of the statement that this binds, if any
-	servedFor time.Duration // when the request began that last got a backend
-	clock     deadline.Clock
+	request pool.Request // its latest
+	alias   string       // of the statement that this binds, if any
+	turn    placing.Turn
+	clock   deadline.Clock
 }
 
 // placement is what the attempts of a transaction ask of their backends, after what the earlier ones met.
@@ -31,13 +31,8 @@ type placement struct {
 
 // routing is where an attempt may run, and does.
 type routing struct {
-	surveyed   bool
+	plan       placing.Plan
 	stalled    bool // it has waited in a pool that does not move
-	onlyReads  bool // it is one batch of proven reads
-	read       bool // and is not distrusted
-	short      bool // it may be stacked, as far as the survey can tell
-	callsCode  bool // of a user's
-	lone       bool // the request is one plain write and nothing else
 	replica    bool
 	seat       placing.Seat
 	timed      bool // the server says that its timeout is a stack's
@@ -47,15 +42,6 @@ type routing struct {
 	schemaThen schemawatch.State // what every replica had when the read was sent
 	first      *effects.Query
 	shape      *pool.Shape // of that
-}
-
-// failInPlace is for a request in a failed block that no backend has. It goes to the primary, whatever it is.
-func (at *routing) failInPlace() { at.surveyed, at.read, at.short = true, false, false }
-
-// leaveSeat follows a backend that would not do, before anything was sent to it.
-func (w *work) leaveSeat() {
-	w.seat, w.short = placing.Alone, false
-	w.avoid.Note(placing.Unfit)
 }
 
 // placeNextRequest drops the ticket of a request that has waited for a replica.

@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/reuse"
@@ -39,7 +40,7 @@ type Session struct {
 	address string
 	since   time.Duration
 	readyAt time.Duration // when its latest request ended
-	place   time.Duration // since when its client is taken to have waited for that
+	place   placing.Place
 
 	carried deadline.Client
 
@@ -168,7 +169,7 @@ func (s *Session) end(e *wire.Error) {
 		s.client.Interrupt(s.report(failure.PartlyDone(e)))
 	}
 	if s.client.End(s.report(failure.WithSeverity(wire.SeverityFatal, e))) {
-		s.r.lingering = append(s.r.lingering, lingering{s.client, s.r.now})
+		s.r.lingering.Add(s.client, s.r.now)
 	}
 	s.close()
 }
@@ -350,7 +351,7 @@ func (s *Session) sync(msg []byte) {
 	w := s.w
 	switch {
 	case w.flight.Open() && s.joinNext(msg):
-	case w.flight.Open() && !w.HasBlock(), w.backendBlock.Wrapped(), w.joined > 0:
+	case w.flight.Open() && !w.HasBlock(), w.backendBlock.Wrapped(), w.train.Joined() > 0:
 		s.commit(nil)
 	case w.flight.Open() && s.runsAhead(w.Pos()+len(msg)):
 		s.sendClose('S', noStatement, exchange.Support)
@@ -361,7 +362,7 @@ func (s *Session) sync(msg []byte) {
 		s.endSegment()
 	case s.mayAnswer() && s.mayEndRequest():
 		w.ConsumeSync(len(msg))
-		w.ranSingly()
+		w.singly.Ran()
 		s.ready()
 	}
 }

@@ -9,11 +9,7 @@ import (
 )
 
 // stackable reports whether the request may share a backend. Its cost may have changed while it was queued.
-func (w *work) stackable() bool { return w.mayShare(w.replica) && w.shape.Quick() }
-
-// mayShare is false on the primary for a read that calls a function. One that leaves a stack
-// still runs there in its turn, and by then the function may have been made to write.
-func (w *work) mayShare(onReplica bool) bool { return w.short && (onReplica || !w.callsCode) }
+func (w *work) stackable() bool { return w.plan.MayShare(w.replica) && w.shape.Quick() }
 
 // attachAndStack gives a backend to a request, and if that is a short read to others that
 // are waiting anyway. They go out in one write and come back in few.
@@ -53,7 +49,7 @@ func (b *Backend) takesRead(last *Session) bool {
 // are queued. Its answer bears the round trip, so the read is timed without it.
 // Otherwise a busy server would make every shape look slow, and stay busy for want of stacks.
 func (b *Backend) markStart(s *Session) {
-	if w := s.w; w.read && !w.shape.Quick() && b.queue.Len() == 0 && b.Line.Waiting() > 0 {
+	if w := s.w; w.plan.Read() && !w.shape.Quick() && b.queue.Len() == 0 && b.Line.Waiting() > 0 {
 		b.sendAlone(syncMessage, expect{role: exchange.Support})
 	}
 }
@@ -61,7 +57,7 @@ func (b *Backend) markStart(s *Session) {
 // observeCost tells the scheduler how long the attempt kept its backend.
 func (s *Session) observeCost() {
 	if w := s.w; w.shape != nil {
-		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.Shared()); w.read && w.journal.Told() {
+		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.Shared()); w.plan.Read() && w.journal.Told() {
 			w.shape.Unstack() // its result was too large to hold
 		}
 	}
@@ -86,7 +82,7 @@ func (r *Relay) unblockStacks() {
 func (b *Backend) evict() {
 	paused, running := b.paused, b.queue.Front().s
 	for _, s := range snapshot(b.users) {
-		if s != running && s.backend == b && s.w.read && !s.skipsCheck() {
+		if s != running && s.backend == b && s.w.plan.Read() && !s.skipsCheck() {
 			b.r.counters.Evicted++
 			s.w.avoid.Evicted(s.w.proof.Ticket())
 			s.rerun()

@@ -154,7 +154,7 @@ func (s *Session) prepare(st *session.Statement, role exchange.Role) {
 			p = new(prepared)
 			b.statements[name] = p
 		}
-		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.Period(), parsedAt: max(st.Made, s.r.world.Clock().UnixMicro())}); described && s.w.short && s.mayBeSkipped() {
+		if *p = (prepared{shape: st.Shape, used: b.uses, since: b.changesSeen(), period: b.class.db.reloads.Period(), parsedAt: max(st.Made, s.r.world.Clock().UnixMicro())}); described && s.w.plan.Short() && s.mayBeSkipped() {
 			p.awaited = st
 		}
 	}

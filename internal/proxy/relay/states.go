@@ -1,16 +1,15 @@
 package relay
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/catchup"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/usage"
 	"holdfast/internal/proxy/route"
@@ -18,32 +17,31 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-const (
-	dialRetry   = 20 * time.Millisecond
-	retireLimit = 2 * time.Second
-	lingerLimit = 2 * time.Second
-	// unusedLimit is how long a class without sessions keeps its backends. DROP
-	// DATABASE waits five seconds for them.
-	unusedLimit = 2 * time.Second
-)
-
 // offer makes a backend idle, if it has nothing left to do.
 func (b *Backend) offer() {
-	switch {
-	case b.State != pool.Busy || len(b.users) > 0:
-	case b.reuse.Tainted() && b.queue.Len() > 0:
-		b.desert()
-	case b.queue.Len() > 0 || b.cancels > 0:
-	case b.reuse.Tainted():
-		b.discard()
-	case b.status != 'I' || b.standby && !b.replica:
-		b.retire()
-	case b.replica && !b.standby:
-		b.enter(pool.Carried) // it has been promoted, and word of that is on its way
-	default:
+	if b.State != pool.Busy || len(b.users) > 0 {
+		return
+	}
+	b.change(lifecycle.Left{Tainted: b.reuse.Tainted(), Owes: b.queue.Len() > 0, Cancelled: b.cancels > 0, Status: b.status, Replica: b.replica, Standby: b.standby}.Next())
+}
+
+// change carries a step out.
+func (b *Backend) change(step lifecycle.Step) {
+	switch step {
+	case lifecycle.BeIdle:
 		if b.enter(pool.Idle); b.reuse.IsApart() {
 			b.r.sched.SetApart(&b.Backend)
 		}
+	case lifecycle.Carry:
+		b.enter(pool.Carried)
+	case lifecycle.Desert:
+		b.desert()
+	case lifecycle.Discard:
+		b.discard()
+	case lifecycle.Retire:
+		b.retire()
+	case lifecycle.Abort:
+		b.abort()
 	}
 }
 
@@ -105,11 +103,11 @@ func (r *Relay) dial(n *pool.Node) {
 	node, known := r.node(n.Name)
 	login, who, ok := r.prepareLogin(c, n.Name)
 	if !ok && login.obstacle != "" {
-		n.Bar(r.now + dialRetry)
+		n.Bar(r.now + lifecycle.DialRetry)
 		return
 	}
 	if !known || !ok {
-		n.Rest(r.now + dialRetry)
+		n.Rest(r.now + lifecycle.DialRetry)
 		return
 	}
 	b := &Backend{
@@ -131,17 +129,11 @@ func (b *Backend) DialFailed(err error) {
 	if b.enter(pool.Gone); !current {
 		return
 	}
-	if c.failedAt == 0 || r.now > c.failedAt+time.Second {
+	isNews, refusal := c.dials.Failed(b.Node, b.replica, err, r.now)
+	if isNews {
 		r.log.Warn("cannot open a backend", "node", b.id.Node, "user", c.User, "database", c.Database, "error", err)
 	}
-	if c.failedAt = r.now; b.replica {
-		b.Node.Rest(r.now + 10*dialRetry)
-		return
-	}
-	c.primaryFailedAt = r.now
-	b.Node.Rest(r.now + dialRetry)
-	if refusal := (*wire.Error)(nil); errors.As(err, &refusal) {
-		b.Node.Bar(r.now + dialRetry)
+	if refusal != nil {
 		if refusal.Code == failure.CodeTooMany {
 			r.askForRoom(c, refusal)
 		}
@@ -158,7 +150,7 @@ type pools struct {
 	catchup     catchup.Reads[staleRead]
 	unshown     []waiter // for the primary to show what they have seen
 	readers     custom.Readers
-	lingering   []lingering
+	lingering   lifecycle.Lingering
 
 	pinned     int
 	logLag     route.LogLag
@@ -167,33 +159,16 @@ type pools struct {
 	starvation deadline.Starvation
 }
 
-// lingering is a client connection that has been sent its last message.
-type lingering struct {
-	client outbox.Client
-	since  time.Duration
-}
-
 // tendPools closes what can no longer be used.
 func (r *Relay) tendPools() {
 	for i := len(r.backends) - 1; i >= 0; i-- {
 		b := r.backends[i]
-		c, age := b.class, r.now-b.Since
-		switch {
-		case b.State == pool.Closing && age > retireLimit:
-			b.abort()
-		case b.State == pool.Carried && age > carryLimit, b.State == pool.Idle && (c.unused(r.now) || r.isPaused(c.db)):
-			b.retire()
-		}
+		b.change(lifecycle.Aged(&b.Backend, lifecycle.Unused(b.class.sessions, b.class.emptyAt, r.now) || r.isPaused(b.class.db), r.now))
 	}
 	for key, c := range r.classes {
-		if c.unused(r.now) && c.Primary.Open()+c.Replicas.Open() == 0 {
+		if lifecycle.Unused(c.sessions, c.emptyAt, r.now) && c.Primary.Open()+c.Replicas.Open() == 0 {
 			r.forgetClass(key, c)
 		}
 	}
-	for len(r.lingering) > 0 && r.now-r.lingering[0].since > lingerLimit {
-		r.lingering[0].client.Close()
-		r.lingering = r.lingering[1:]
-	}
+	r.lingering.Tend(r.now)
 }
-
-func (c *class) unused(now time.Duration) bool { return c.sessions == 0 && now-c.emptyAt > unusedLimit }

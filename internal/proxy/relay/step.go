@@ -71,7 +71,7 @@ func (s *Session) restart(more reuse.Needs) {
 	if b := s.backend; s.needing().Picky() && s.r.sched.Shun(&b.Backend) {
 		b.reuse.Taint()
 	}
-	w.leaveSeat()
+	w.plan.LeaveSeat(&w.seat, &w.avoid)
 	s.release()
 	s.route()
 }

@@ -9,34 +9,21 @@ import (
 // reads. It returns false if the session must wait first.
 func (s *Session) survey() bool {
 	r, w := s.r, s.w
-	w.first, w.read, w.short, w.callsCode, w.joinable = w.query, false, false, false, 0
-	if w.first != nil {
-		w.shape = s.class.Shape(s.shapeKey(w.first))
+	if w.first = w.query; w.first != nil {
+		key := w.first.ShapeID
+		if s.serves != nil { // the pool takes a block's first statement to be as slow as the whole block
+			key = ^key
+		}
+		w.shape = s.class.Shape(key)
 	}
-	req := placing.Request{First: w.first, Input: w.unread(), Trusted: !w.avoid.Distrusted(), HasPortals: !w.portals.empty()}
-	if r.cfg.ReplicaReads && w.singly == 0 && w.proof.Ticket() == 0 && !w.avoid.Trains() && !w.history.Recovered() {
-		req.MostInTrain = r.cfg.StackDepth
+	req := placing.Request{
+		First: w.first, Input: w.unread(), InBlock: w.HasBlock(), HasPortals: !w.portals.empty(), MayBeRead: s.told != nil && s.hub == nil,
+		MayFormTrain: r.cfg.ReplicaReads && w.singly.Over() && w.proof.Ticket() == 0 && !w.history.Recovered(), StackDepth: r.cfg.StackDepth,
 	}
-	found, done := placing.Survey{}, true
-	switch {
-	case w.HasBlock() || s.told == nil || s.hub != nil || w.avoid.Misjudged():
-	case w.Script.Active():
-		found = placing.SurveyQuery((*asker)(s), req, w.Script.Query(), w.Script.Next() == 0)
-	default:
-		found, done = placing.SurveyBatch((*asker)(s), req)
-	}
-	if !done {
-		return false
-	}
-	var simple []byte
 	if w.Script.Active() {
-		simple = w.Script.Message()
+		req.Simple, req.Query, req.AtStart = w.Script.Message(), w.Script.Query(), w.Script.Next() == 0
 	}
-	w.surveyed, w.onlyReads, w.callsCode, w.joinable = true, found.Reads, found.CallsCode, found.Joinable
-	w.read = w.onlyReads && !w.avoid.Distrusted()
-	w.lone = !w.read && !w.HasBlock() && !req.HasPortals && placing.IsLoneWrite(w.first, simple, req.Input)
-	w.short = w.read && found.Short && !w.avoid.Stacks() && r.cfg.StackDepth > 1
-	return true
+	return w.plan.Survey((*asker)(s), &req, &w.avoid, &w.train)
 }
 
 func (a *asker) Quick(q *effects.Query) bool { return a.class.Shape(q.ShapeID).Quick() }

@@ -11,7 +11,7 @@ func (r *Relay) drain() bool {
 		return false
 	}
 	// A wait for an advisory lock may last for as long as its holder lives, and begins again on the next primary.
-	if slices.ContainsFunc(r.active, func(s *Session) bool { return s.busy() && !s.onlyAwaitsLock() }) || len(r.claims) > 0 ||
+	if slices.ContainsFunc(r.active, func(s *Session) bool { return s.w.busy() && !s.onlyAwaitsLock() }) || len(r.claims) > 0 ||
 		slices.ContainsFunc(r.backends, func(b *Backend) bool { return len(b.users) == 1 && b.users[0].mayFinish() }) {
 		return false
 	}
@@ -28,7 +28,7 @@ func (r *Relay) drain() bool {
 // hasOnlyBriefWork reports whether another long attempt may see the end of all that is running.
 func (r *Relay) hasOnlyBriefWork() bool {
 	const long = 4 * time.Second
-	return !slices.ContainsFunc(r.active, func(s *Session) bool { return s.busy() && !s.onlyAwaitsLock() && r.now-s.w.sentAt >= long })
+	return !slices.ContainsFunc(r.active, func(s *Session) bool { return s.w.busy() && !s.onlyAwaitsLock() && r.now-s.w.sentAt >= long })
 }
 
 // mayFinish reports whether the session has a pin that a switchover waits for.

@@ -69,7 +69,7 @@ func TestEachReadOfATrainHasOneFreshAnswer(t *testing.T) {
 					p.floors = append(p.floors, w.safe)
 					p.session.Receive(encode(&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}))
 				}
-				if s := p.session; s.w != nil && s.w.joined > 0 {
+				if s := p.session; s.w != nil && s.w.train.Joined() > 0 {
 					switch trains++; {
 					case !faulty || w.random.IntN(20) > 0:
 					case s.backend == nil || w.random.IntN(2) == 0:

@@ -49,7 +49,7 @@ func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index in
 // notesValues reports whether the client may be answered for generated values before they are committed.
 func (s *Session) notesValues(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.HasBlock() && (w.read || w.lone) {
+	if !w.HasBlock() && (w.plan.Read() || w.plan.LoneWrite()) {
 		return false
 	}
 	for i := 0; i < len(stmts) && w.Status() != wire.Failed; i++ {

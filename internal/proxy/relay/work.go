@@ -75,7 +75,7 @@ type work struct {
 	params    *session.Parameters // to report with the next ReadyForQuery
 	blockAt   time.Duration       // when the client began its block
 	analyzed  analysis
-	singly    int // requests to come that may not form a train
+	singly    placing.Singly
 }
 
 // cursor is a place in the conversation with the client.
@@ -107,7 +107,7 @@ type txn struct {
 // attempt is what holds for one run of a transaction on one backend.
 type attempt struct {
 	routing
-	train
+	train placing.Train
 	pipeline
 	doubts custom.Doubts
 	proof  proof.Read

@@ -7,12 +7,6 @@ import (
 	"holdfast/internal/shared/effects"
 )
 
-// mayStackWrite reports whether the request may share a backend with other writes.
-func (s *Session) mayStackWrite() bool {
-	w := s.w
-	return w.lone && !w.avoid.Stacks() && !w.history.Recovered() && w.shape.Quick() && s.r.frontier.Latest.AsyncBelow != 0 && !s.r.frontier.LogFallsBehind()
-}
-
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
 func (r *Relay) stackWrites(s *Session, b *Backend) {
 	for ; ; r.counters.StackedWrites++ {
@@ -53,17 +47,6 @@ func (s *Session) secureCommit() {
 	s.send(closeOwnPortal, exchange.Closing)
 }
 
-// mayRunAgainAlone reports whether the attempt is a write that has failed by the proxy's own timeout or schema check, and has left nothing.
-// It may have run a definition that would have changed the session, but the rollback has undone that.
-func (s *Session) mayRunAgainAlone() bool {
-	w := s.w
-	return w.overran && w.commit.LeftNothing() && s.rollbackUndoesAll()
-}
-
-func (s *Session) rollbackUndoesAll() bool {
-	return s.w.commit.Covered() && s.pin == 0 && s.w.flags&effects.SetsSequence == 0
-}
-
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.
 func (s *Session) runAgainAlone() {
 	w := s.w
@@ -78,4 +61,9 @@ func (s *Session) runAgainAlone() {
 func (w *work) keepOutOfStacks() {
 	w.avoid.Note(placing.Overran)
 	w.shape.Unstack()
+}
+
+// mayStackWrite reports whether the request may share a backend with other writes.
+func (r *Relay) mayStackWrite(w *work) bool {
+	return !w.history.Recovered() && w.plan.MayStackWrite(&w.avoid, w.shape, &r.frontier)
 }

@@ -1,6 +1,10 @@
 package route
 
-import "holdfast/internal/shared/control"
+import (
+	"time"
+
+	"holdfast/internal/shared/control"
+)
 
 // Claim is what must be proven of a server's output before a client gets it: that the
 // quorum has every commit which the server showed when the Ticket was taken.
@@ -25,4 +29,21 @@ func (f *Frontier) Proves(c Claim) (shown control.LSN, proven bool) {
 		return 0, true // Hold ends only when the quorum has all that was shown under it
 	}
 	return min(flushed, f.Latest.Safe), f.Safe(c.Ticket)
+}
+
+// Showing is output of the primary's that no session has, on its way to a client. The zero value is of output that has just come.
+type Showing struct{ ticket Ticket }
+
+// Safe reports whether no failover can lose what the output shows. If not, ask again shortly, within the same epoch.
+func (s *Showing) Safe(f *Frontier, now time.Duration) bool {
+	if s.ticket == 0 && !f.Holds(now) {
+		return true
+	}
+	if _, proven := f.Proves(Claim{Ticket: s.ticket}); proven {
+		return true
+	}
+	if next := f.Ticket(); s.ticket == 0 {
+		s.ticket = next
+	}
+	return false
 }

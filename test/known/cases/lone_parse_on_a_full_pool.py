@@ -3,7 +3,7 @@
 Steps: open transactions take every backend. A client prepares a read of a column that does not exist. With CONTROL=1 there are no such transactions.
 Expected: it gets 42703, or is refused for want of a backend.
 Today: it succeeds, and the error comes when the statement runs.
-Cause: the proxy answers it, since a program with one thread could otherwise wait for itself (internal/proxy/relay/parselater.go).
+Cause: the proxy answers it, since a program with one thread could otherwise wait for itself (internal/proxy/relay/placing/idle.go).
 """
 
 import os

@@ -52,11 +52,8 @@ func (a *Avoidance) Stacks() bool { return a.reasons&noStack != 0 }
 // Distrusted reports whether it counts as a write.
 func (a *Avoidance) Distrusted() bool { return a.reasons&asWrite != 0 }
 
-// Misjudged reports whether it has been taken for a read, and was none.
-func (a *Avoidance) Misjudged() bool { return a.reasons&noRead != 0 }
-
-// Trains reports whether it may not run with the requests behind it. A ticket that is already held may be older than theirs.
-func (a *Avoidance) Trains() bool { return a.missed != 0 || a.reasons&(noReplica|noStack) != 0 }
+// trains reports whether it may not run with the requests behind it. A ticket that is already held may be older than theirs.
+func (a *Avoidance) trains() bool { return a.missed != 0 || a.reasons&(noReplica|noStack) != 0 }
 
 // NewEpoch lets it try the replicas again. Those that were late for it were waiting for a dead primary.
 func (a *Avoidance) NewEpoch() { a.reasons &^= noReplica }

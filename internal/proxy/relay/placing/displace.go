@@ -20,9 +20,6 @@ func (d *Displacement) NoteReply(of []effects.Statement) {
 	d.showsData = d.showsData || len(of) == 0 || effects.AnyQuery(of[:1])
 }
 
-// ShowsData reports whether a statement other than a SET or its like has replied.
-func (d *Displacement) ShowsData() bool { return d.showsData }
-
 // Signal says that the proxy is cancelling the statement.
 func (d *Displacement) Signal() { d.signalled = true }
 

@@ -19,49 +19,28 @@ type Statements interface {
 
 // Request is what a survey looks over.
 type Request struct {
-	First       *effects.Query
-	Input       []byte // from the request's first message on
-	Trusted     bool   // so that it may be short
-	HasPortals  bool
-	MostInTrain int // requests, with this one
-}
+	First *effects.Query
+	Input []byte // from the request's first message on
 
-// Survey is what it finds.
-type Survey struct {
-	Reads     bool // it is one batch of proven reads
-	Short     bool // and needs nothing of the backend that would make it wait
-	CallsCode bool // of a user's
-	Joinable  int  // short reads that follow it
-}
+	Simple  []byte         // its message, if it is a Query or a FunctionCall
+	Query   *effects.Query // all of that
+	AtStart bool           // none of which has been sent
 
-// SurveyQuery is for a simple Query. atStart says that none of its statements has been sent.
-func SurveyQuery(of Statements, req Request, q *effects.Query, atStart bool) Survey {
-	v := surveyor{of: of, Request: req, read: atStart, short: req.Trusted, count: 1}
-	v.add(q)
-	return v.found()
-}
-
-// SurveyBatch is for extended messages. It returns false if the session must wait first.
-func SurveyBatch(of Statements, req Request) (Survey, bool) {
-	v := surveyor{of: of, Request: req, read: true, short: req.Trusted}
-	if !v.batch() || !v.train() {
-		return Survey{}, false
-	}
-	return v.found(), true
+	InBlock, HasPortals bool
+	MayBeRead           bool // it is a client's, who has been greeted
+	MayFormTrain        bool // as far as the settings and the session go
+	StackDepth          int
 }
 
 // surveyor gathers what a request does.
 type surveyor struct {
 	Request
+	mostInTrain            int // requests, with this one
 	of                     Statements
 	read, short, callsCode bool
 	joinable               int
 	count                  int // statements that it prepares or runs
 	size                   int // of the input that it has been through
-}
-
-func (v *surveyor) found() Survey {
-	return Survey{v.read && v.count > 0, v.short, v.callsCode, v.joinable}
 }
 
 func (v *surveyor) add(q *effects.Query) {
@@ -79,7 +58,7 @@ func (v *surveyor) add(q *effects.Query) {
 func (v *surveyor) train() bool {
 	next := *v
 	for n := 0; next.read && next.short && next.count > 0; n++ {
-		if v.joinable, next.count = n, 0; next.size == len(v.Input) || n+1 >= v.MostInTrain {
+		if v.joinable, next.count = n, 0; next.size == len(v.Input) || n+1 >= v.mostInTrain {
 			break
 		}
 		if !next.batch() {

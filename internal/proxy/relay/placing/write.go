@@ -25,9 +25,9 @@ func StackableWrite(st *effects.Statement) bool {
 		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 }
 
-// IsLoneWrite reports whether a request has all come, and runs one such statement to its end. first is its first
+// isLoneWrite reports whether a request has all come, and runs one such statement to its end. first is its first
 // query. It is the simple message if there is one, and otherwise begins the input.
-func IsLoneWrite(first *effects.Query, simple, input []byte) bool {
+func isLoneWrite(first *effects.Query, simple, input []byte) bool {
 	const maxRequest = 8 << 10
 	if first == nil || len(first.Statements) != 1 || !StackableWrite(&first.Statements[0]) {
 		return false
