@@ -67,7 +67,7 @@ An epoch opens with a commit on a quorum, so a node that has missed a primary ca
 An election lets its favourite fetch log and draw level, so no node can count on winning again. That led to the copy, which also covers a stop of the primary alone. With a table of 1.1 GB in memory, that stop took 5.8 s until the successor served, in one run on two busy cores.
 
 A stop of all agents at once then hung: the log's gate held the agent's own commit for standbys that had gone, and a clean shutdown waits for every session.
-The gate now lets a terminated session's commit go once the server is stopping and no session is left that could read it. A cancelled one and a subscription's worker stay held, since they would tell their peers, and the shutdown then fails after a minute.
+The gate now lets a terminated session's commit go once the server is stopping and no session is left that could read it. A cancelled one and a subscription's worker stay held, since they would tell their peers, and the shutdown then fails after a minute. The first version read `IsBackgroundWorker`, which 18 does not have, and so turned the whole gate off there.
 
 `SET LOGGED` still goes first, since rows in the log outlast any failure that follows. A switchover is still refused, because it can be, and the copy has no bound on its pause.
 

@@ -20,7 +20,7 @@ const agentsSession = ": holdfast_agent postgres "
 // but a cancelled one answers its client, and a subscription's worker its publisher.
 func untilShutdown(p process, title []byte, whole hold) hold {
 	dying, dyingErr := p.number(isDying, 4)
-	worker, workerErr := p.number(isWorker, 1)
+	worker, workerErr := p.number(myWorker, 8)
 	if whole == nil || dyingErr != nil || workerErr != nil || worker != 0 || dying == 0 && !bytes.Contains(title, []byte(agentsSession)) {
 		return whole
 	}
