@@ -131,7 +131,7 @@ func (p *pkg) scan(body ast.Node, fn *function, info *types.Info) {
 		case *ast.IndexExpr:
 			written(e.X)
 		case *ast.SelectorExpr:
-			if field, ok := info.Uses[e.Sel].(*types.Var); ok && field.Pkg() == p.types {
+			if field, ok := info.Uses[e.Sel].(*types.Var); ok && strings.HasPrefix(field.Pkg().Path()+"/", p.types.Path()+"/") {
 				add(p.writers, types.Object(field.Origin()), fn.file)
 			} else if _, byValue := info.TypeOf(e.X).Underlying().(*types.Struct); byValue {
 				written(e.X)

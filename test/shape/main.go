@@ -10,6 +10,7 @@
 //
 // Tests are left out. A type's state includes that of the package's structs
 // which it holds by value, so moving a field into a nested struct gains nothing.
+// Nor does moving it into a subpackage that exports it.
 // Only a field that another package hides, or that fewer files write, counts as
 // progress. A write is an assignment or an increment. A field of a struct
 // that is held in several places has the writers of all of them.
