@@ -3,7 +3,7 @@ package mutants
 import "testing"
 
 func TestEachRuleForASlowReplaysTablesHasItsMutant(t *testing.T) {
-	const rules, bySlowReplay = "proxy/relay/replaytables.go", "./test/faults TestASlowReplayKeepsOnlyItsOwnTables/pg18"
+	const rules, bySlowReplay = "proxy/relay/locks.go", "./test/faults TestASlowReplayKeepsOnlyItsOwnTables/pg18"
 	tryMutants(t, []mutation{
 		{rules, "on.query.DependsOn(&kept) ||", "kept.All ||", bySlowReplay},
 		{"shared/control/pgservices/neighbours.go", "&& $1`", "&& $1 and false`", bySlowReplay},

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -37,14 +38,14 @@ func (s *Session) reset() {
 	w.cancel.Restart(w.clock.Began())
 	s.undoDiscard()
 	w.history.ThrowAway(&w.delta, w.executed, w.journal.Told())
-	w.caughtUp = 0
+	w.caughtUp.Over()
 	w.cursor, w.attempt = w.checkpoint, attempt{}
 	w.basis.Restart()
 	w.out.Discard()
 	w.params = cmp.Or(w.initial, w.params)
 	w.portals = w.startPortal
 	s.cursors.Rewind()
-	w.rewindValues()
+	samevalues.Rewind(&w.values, &w.journal)
 	w.journal.Rewind()
 	s.statements.Undo(0)
 }

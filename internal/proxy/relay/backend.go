@@ -387,7 +387,7 @@ func (b *Backend) readyForQuery(msg []byte) {
 		s.noteEnd()
 		switch {
 		case e.reads == exchange.RequestEnded:
-			s.requestEnded(b.status)
+			s.w.requestEnded(b.status)
 		case b.status != wire.Idle, w.backendBlock == block.Unbegun:
 		case e.reads == exchange.TransactionOver:
 			s.ended()

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"slices"
-
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/outline"
@@ -77,21 +75,10 @@ func (s *Session) compareNames() {
 }
 
 // skipsCatalog reports whether a request that has had its replies need not wait for the catalog.
-//
-// A new primary can take far longer to read its catalog than a replay takes, and the fleet waits for the replays' locks.
-// So a replay waits for the catalog only after its last statement, and by then it no longer counts as behind.
-// One whose replies differ still does, since it may run again and keep more generated values.
 func (s *Session) skipsCatalog() bool {
-	const ready = wire.HeaderSize + 1 // which the proxy is yet to add
 	w := s.w
-	if w.basis.Locks() != replay.Regaining || w.caughtUp != 0 || w.flight.Pending() > 0 || !w.HasBlock() || w.backendStatus == wire.Idle || w.commit.Ending() {
-		return false
-	}
-	left := w.journal.Unverified() - w.out.Len() // of what its client has had
-	if (left == ready || left <= 0) && w.journal.WouldVerify(wire.AppendReady(slices.Clip(w.out.Bytes()), w.backendStatus)) {
-		w.caughtUp = s.r.frontier.Ticket()
-	}
-	return left > ready
+	return w.caughtUp.Behind(&w.basis) && w.flight.Pending() == 0 && w.HasBlock() && w.backendStatus != wire.Idle && !w.commit.Ending() &&
+		w.caughtUp.SkipsCatalog(&w.journal, w.out.Bytes(), w.backendStatus, &s.r.frontier)
 }
 
 // basisHolds comes when a replay has had its replies. If it returns false, the session is waiting, or the transaction has failed.

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/shared/effects"
 )
@@ -68,7 +69,7 @@ func (o *asking) BeginsBySetting(stmts []effects.Statement, i int, bind []byte, 
 	case !slices.ContainsFunc(stmts[i].Sets, func(set effects.Setting) bool { return set.Name == name }):
 		return false
 	case bind != nil:
-		return s.w.executing != nil && effects.BeginsBySetting(boundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
+		return s.w.executing != nil && effects.BeginsBySetting(samevalues.BoundText(s.w.executing), name, s.w.executing.Parsed.Lexing)
 	default:
 		return c.Active() && c.Sets() == nil && c.Next()+i < len(c.Query().Statements) && &stmts[i] == &c.Query().Statements[c.Next()+i] &&
 			effects.BeginsBySetting(s.statementText(c.Next()+i), name, s.told.Lexing)

@@ -6,16 +6,18 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/probe"
-	"holdfast/internal/shared/wire"
 )
 
 // The attempt's tenure.Tenure knows what its writes rest on. This file shows it the statements, and asks the server what it wants to know.
 
-// inContext adds what the session knows of a statement.
-func (s *Session) inContext(st *effects.Statement) tenure.Statement {
-	w := s.w
-	c := tenure.Statement{Statement: st, Body: s.executes(st), InBlock: w.HasBlock()}
+// statementReader is a session as a tenure.Reader.
+type statementReader Session
+
+func (r *statementReader) Unknown(st *effects.Statement) bool { return (*Session)(r).unseen(st) }
+
+func (r *statementReader) InContext(st *effects.Statement) tenure.Statement {
+	s, w := (*Session)(r), r.w
+	c := tenure.Statement{Statement: st, Body: s.executes(st), AllFlags: s.flagsOf(st), InBlock: w.HasBlock()}
 	c.Unknown = s.unseen(c.Runs())
 	c.MeetsOwnDDL = w.flags&effects.Schema != 0 && (w.schema.Untold() || st.Kind == effects.Execute || w.query == nil || w.schema.Affects(w.query))
 	return c
@@ -24,7 +26,7 @@ func (s *Session) inContext(st *effects.Statement) tenure.Statement {
 // noteDependency records what a statement that is being executed depends on.
 func (s *Session) noteDependency(st *effects.Statement) {
 	w := s.w
-	on, tables := w.tenure.DependencyOf(s.inContext(st))
+	on, tables := w.tenure.DependencyOf((*statementReader)(s).InContext(st))
 	w.tenure.CheckGuard(st, &w.basis, w.journal.Verifying())
 	w.history.Executes(effects.ProvenRead(st) && !st.RunsCode)
 	s.restOn(on, tables)
@@ -53,34 +55,10 @@ func (r *Relay) surelySeen() control.LSN {
 	return max(1, min(r.visibility.Visible(), r.frontier.Latest.Safe))
 }
 
-// takeSight notes which commits the next statement sees, and returns what to ask for that, if a query for the sake of a replay may come first.
-func (s *Session) takeSight(next *effects.Statement) probe.Facts {
-	w := s.w
-	w.tenure.Sees(s.r.surelySeen())
-	if w.HasBlock() && w.Status() != wire.Failed && w.basis.Bar(w.asRun()) == "" && (w.snapshotTaken || next.ReadsRows || effects.TakesSnapshot(next)) {
-		return probe.Snapshot
-	}
-	return 0
-}
-
-// noteSuspended follows the PortalSuspended of an Execute. A write has then run to its end, and its client may never have the count.
+// noteSuspended follows the PortalSuspended of an Execute.
 func (s *Session) noteSuspended(e *expect) {
-	if len(e.fx) != 1 {
-		return
-	}
-	w, st := s.w, &e.fx[0]
-	if body := s.executes(st); body != nil {
-		st = &body[0]
-	} else if st.Kind == effects.Execute { // of a statement that is gone by now
-		s.restOn(effects.OnChance, nil)
-	}
-	if st.IfCut != nil && s.unseen(st) {
-		s.restOn(st.IfCut.Dependency, nil)
-	} else if st.IfCut != nil {
-		s.restOn(st.IfCut.Dependency, st.IfCut.RestsOn)
-	}
-	if st.ReadsRows {
-		w.tenure.Suspended(e.name, s.backend.id.Epoch)
+	if len(e.fx) == 1 && tenure.Cut((*statementReader)(s).InContext(&e.fx[0]), s.restOn) {
+		s.w.tenure.Suspended(e.name, s.backend.id.Epoch)
 	}
 }
 
@@ -97,8 +75,8 @@ func (s *Session) mayFetch(name []byte, limit int) bool {
 	if p != nil {
 		p.sent = true
 	}
-	if p != nil && limit > 0 && w.tenure.NeedsSightToCut(p.query.Statements) {
-		w.tenure.Sees(s.r.surelySeen())
+	if p != nil && limit > 0 {
+		w.tenure.MayCut(p.query.Statements, s.r.surelySeen())
 	}
 	if len(name) > 0 { // it may be a cursor's
 		w.draws.RunCursors(w.owesNoReply())

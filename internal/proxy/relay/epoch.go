@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/ruling"
 )
 
 // changeOver gives up the backends and the plans that came from the old
@@ -35,7 +36,7 @@ func (r *Relay) changeOver() {
 		case forBackend, forFresh:
 			s.wake()
 		case forVerdict:
-			if !s.w.needsVerdict() && !s.kept.Heir().Waits() {
+			if !ruling.NeedsVerdict(&s.w.commit, &s.w.basis) && !s.kept.Heir().Waits() {
 				s.decide(nil)
 			}
 		}

@@ -191,7 +191,7 @@ func (s *Session) bind(msg []byte) {
 		}
 		bound.values = s.noteBound(st, q.Statements, msg)
 		if w.tenure.NeedsSightToBind(q.Statements, len(portalName) > 0, w.unread()[len(msg):]) {
-			s.askFacts(s.takeSight(&q.Statements[0]), 0)
+			s.askFacts(w.tenure.TakeSight(&q.Statements[0], s.asAttempt()), 0)
 		}
 		s.note(q.Statements)
 		s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])

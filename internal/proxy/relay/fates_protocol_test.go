@@ -32,7 +32,7 @@ var protocolFates = []fated{
 	{summedUp, "attempt: flags delta", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: loginDenials", "a successor counts its own runs"},
-	{safelyLost, "txn: values caughtUp hadError answeredTo firstJudged", "they serve a replay"},
+	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
 		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken borrower
 		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
@@ -12,15 +11,10 @@ func (s *Session) listUnreplayable(cause replay.Cause) {
 	s.r.forecast.Count(&s.w.listing, s.class.Database, s.w.query, cause.Explain())
 }
 
-// noteShown is told of each statement that has returned rows. A replay keeps no value of one whose text or objects it does not have, nor one that code makes.
+// noteShown is told of each statement that has returned rows.
 func (s *Session) noteShown(stmts []effects.Statement) {
-	if w := s.w; !w.HasBlock() || w.listing.Listed() {
-		return
-	}
-	for i := range stmts {
-		if body := s.executes(&stmts[i]); body != nil && len(body[0].Sequences) > 0 || generated.Unkeepable(&stmts[i], s.unseen(&stmts[i])) {
-			s.listUnreplayable(replay.ShowsGenerated)
-		}
+	if w := s.w; w.HasBlock() && !w.listing.Listed() && s.valuesRun().Unkeepable(stmts) {
+		s.listUnreplayable(replay.ShowsGenerated)
 	}
 }
 

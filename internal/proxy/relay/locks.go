@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/replay"
@@ -42,8 +44,8 @@ func (w *work) noteReplyTo(e *expect) {
 // noteLocksShown follows output that a client has been given for the first time. What a failover would cost it then goes into the forecast.
 func (s *Session) noteLocksShown() {
 	w := s.w
-	if w.executed && !w.listing.Listed() && s.hub == nil {
-		if lost := s.lostHoldings(false); lost != nil && (s.pin&^session.AdvisoryLocks != 0 || w.doubts.Opaque()) { // those locks are taken again
+	if w.executed && !w.listing.Listed() && s.hub == nil && (s.pin&^session.AdvisoryLocks != 0 || w.doubts.Opaque()) { // those locks are taken again
+		if lost := s.stakes(false).Holdings(); lost != nil {
 			s.r.forecast.Count(&w.listing, s.class.Database, w.query, lost.Message)
 		}
 	}
@@ -56,13 +58,6 @@ func (s *Session) doubtLocks() {
 		errorLost := w.flight.Asked() > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.tenure.Lost(errorLost, &w.delta)
 		s.r.replays.Add(s, s.firstRun())
-	}
-}
-
-// caughtUpWithClient follows the last match of a replay.
-func (s *Session) caughtUpWithClient() {
-	if s.w.clock.EndWait(); s.w.basis.Locks() == replay.Regaining && s.w.caughtUp == 0 {
-		s.w.caughtUp = s.r.frontier.Ticket()
 	}
 }
 
@@ -108,7 +103,7 @@ func (s *Session) settleReplay(inTime bool) {
 	switch w := s.w; {
 	case inTime:
 		w.basis.Regained(s.r.frontier.Latest.Epoch)
-		if w.caughtUp = 0; w.wait == forPrimary {
+		if w.caughtUp.Over(); w.wait == forPrimary {
 			s.wake()
 		}
 	case w.wait == forVerdict:
@@ -117,4 +112,59 @@ func (s *Session) settleReplay(inTime bool) {
 		s.r.counters.LateReplays++
 		s.fail(failure.NotReplayed(replay.LocksLost))
 	}
+}
+
+// firstRun returns the queries of an attempt that is lost, or nil unless they tell all that it has locked.
+func (s *Session) firstRun() (queries []*effects.Query) {
+	w := s.w
+	if !s.keepsToRows() || len(w.relied) >= mostRelied/2 {
+		return nil
+	}
+	for msg := range wire.Messages(w.journal.In) {
+		if msg[0] == wire.FunctionCall { // as for a large object
+			return nil
+		}
+	}
+	for _, on := range w.relied {
+		if s.class.db.Analyzer().ChangedSince(on.query, on.version) {
+			return nil
+		}
+		queries = append(queries, on.query)
+	}
+	return queries
+}
+
+// keepsToRows reports whether the analyses that the attempt relies on tell all that it locks.
+func (s *Session) keepsToRows() bool {
+	w := s.w
+	return w.flags&effects.BeyondRows == 0 && s.pin == 0 && !s.locks.Any() && !w.stale && !w.journal.Dropped()
+}
+
+// tablesOfReplays returns nil if other work must go on waiting, as when it could notify unheard.
+func (r *Relay) tablesOfReplays(epoch uint64) *control.ReplayTables {
+	if r.frontier.Latest.Epoch != epoch || r.claimsBehind() > 0 || len(r.claims) > 0 {
+		return nil
+	}
+	return r.replays.Tables(epoch, (*Session).asReplay)
+}
+
+// keepForReplays lets work on all other tables go on.
+func (r *Relay) keepForReplays(tables *control.ReplayTables) {
+	if tables.Epoch != r.frontier.Latest.Epoch || !r.frontier.Latest.Replaying {
+		return
+	}
+	if r.replays.Keep(tables) {
+		r.resume()
+	} else {
+		r.openGate()
+	}
+}
+
+// avoidsReplays reports whether the attempt, with these statements, keeps off the tables of all the fleet's replays.
+func (s *Session) avoidsReplays(stmts []effects.Statement) bool {
+	kept, named := s.r.replays.Kept(s.class.db.Name())
+	if !named || !s.keepsToRows() || effects.AnyOf(stmts, effects.BeyondRows) || !s.class.db.Whole() {
+		return false
+	}
+	return !slices.ContainsFunc(s.w.relied, func(on relied) bool { return on.query.DependsOn(&kept) || !on.query.StaysWithinTables() })
 }

@@ -124,7 +124,8 @@ func (s *Session) give() bool {
 		return false
 	}
 	if wasBehind && !w.journal.Verifying() {
-		s.caughtUpWithClient()
+		s.w.clock.EndWait()
+		s.w.caughtUp.Matched(&s.w.basis, &s.r.frontier)
 	}
 	if sent > 0 && s.serves == nil {
 		w.awaited.Replied()

@@ -49,7 +49,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
 	if w.HasBlock() && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
-		facts = s.factsBefore(stmts)
+		facts = w.tenure.AskBefore(stmts, s.asAttempt())
 	}
 	if !w.tenure.PutsOffXID() {
 		facts |= w.owedIsolation()
@@ -67,7 +67,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
-	facts, putOff := s.factsAfter()|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
+	facts, putOff := w.tenure.AskAfter(s.asAttempt(), lasting)|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
 		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement

@@ -134,16 +134,13 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	if b.replica {
 		w.avoid.Note(placing.ReplicaLost)
 	}
-	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !w.needsVerdict() {
+	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !ruling.NeedsVerdict(&w.commit, &w.basis) {
 		s.decide(nil)
 		return
 	}
-	if cause != nil && !aimedAtSession(cause.Code) {
-		cause = nil
-	} else if cause != nil && cause.Code == failure.CodeIdleInBlock && (w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()) {
-		cause = nil // the client was waiting for the proxy
-	}
-	s.resolve(b.id, cause)
+	s.resolve(b.id, ruling.Meant(cause, func() bool {
+		return w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()
+	}))
 }
 
 // mayHaveWrittenUnmarked reports whether what was sent as a read may have run a new definition of a function, and committed.
@@ -160,43 +157,18 @@ func (s *Session) mayHaveWrittenUnmarked() bool {
 	})
 }
 
-// aimedAtSession reports whether a FATAL may be meant for the client: an
-// operator's terminate, one of its own timeouts, or its breach of the protocol.
-func aimedAtSession(code string) bool {
-	return code == failure.CodeAdminShutdown || code == failure.CodeProtocol || code == failure.CodeIdleInBlock || code == failure.CodeBlockTimeout
-}
-
-// resolve has the backend fenced, and its commit judged if it has one. Even
-// without one, a replay would only wait for the old backend's locks, or be
-// wasted on a server that is dying.
-func (s *Session) resolve(backend control.Backend, cause *wire.Error) {
+// resolve has the backend fenced, and its commit judged if it has one.
+func (s *Session) resolve(backend control.Backend, fatal *wire.Error) {
 	w := s.w
-	doubt := control.Doubt{Backend: backend, Terminated: cause != nil && cause.Code == failure.CodeAdminShutdown, Finished: w.released != nil}
-	if w.commit.Phase() == replay.InDoubt {
-		doubt.Token, doubt.From = string(s.appendToken(nil)), w.commit.From
-	}
-	w.tenure.AskAboutLocks(&doubt, &w.basis, w.flags)
-	waiting, mayCommit := s.park(forVerdict), !doubt.Finished && (doubt.Token != "" || !w.commit.Covered())
-	s.fence(doubt, mayCommit, func(v control.Verdict, err error) {
-		if !waiting.valid() {
-			return
+	q := ruling.Ask(backend, fatal, &w.commit, w.released != nil, s.appendToken)
+	w.tenure.AskAboutLocks(&q.Doubt, &w.basis, w.flags)
+	waiting := s.park(forVerdict)
+	s.fence(q.Doubt, q.MayCommit(&w.commit), func(v control.Verdict, err error) {
+		if waiting.valid() {
+			killed := q.Answered(v, err, &w.commit, &w.basis)
+			s.guarded(func() { s.decide(killed) })
 		}
-		if doubt.Token != "" && err == nil {
-			w.commit.Judge(v.Committed)
-		}
-		w.basis.Suspect(v.Suspects)
-		w.basis.Judge(err == nil && v.KeptLocks)
-		// A server that ends one connection and carries on has done so on purpose.
-		if err != nil || v.Epoch != backend.Epoch || v.Incidental {
-			cause = nil
-		}
-		s.guarded(func() { s.decide(cause) })
 	})
-}
-
-// needsVerdict is false if a new epoch will do in its place, since the old backend can commit nothing. It may live on: under Patroni an epoch can end while its server runs.
-func (w *work) needsVerdict() bool {
-	return w.commit.Phase() == replay.InDoubt || !w.commit.Covered() || w.basis.Locks() == replay.Doubted
 }
 
 // giveUpVerdict is for one that is late. The call for it has the same limit, but may not return on time.
@@ -245,7 +217,8 @@ func (s *Session) decide(killed *wire.Error) {
 	lost := cmp.Or(killed, s.lostState())
 	action, failure := ruling.Findings{
 		ReplyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
-		Cancelled:  w.cancelled(), GoesOn: w.frozen.GoesOn(w.journal.In), Attempts: w.history.Replays(), Lost: lost, Bar: s.barToReplay(),
+		Cancelled:  w.cancelled(), GoesOn: w.frozen.GoesOn(w.journal.In), Attempts: w.history.Replays(), Lost: lost,
+		Bar: ruling.Bar(w.basis.Refusal(w.asRun()), s.r.now >= w.clock.Due() && !w.clientIdle(), s.r.errNoMemory),
 	}.Rule(c)
 	s.abandon()
 	s.doom.Seal(lost)
@@ -269,52 +242,26 @@ func (s *Session) decide(killed *wire.Error) {
 	}
 }
 
-func (s *Session) barToReplay() *wire.Error {
+// stakes is the session state that would go with the backend.
+func (s *Session) stakes(mayHaveCommitted bool) ruling.Stakes {
 	w := s.w
-	switch cause := w.basis.Refusal(w.asRun()); {
-	case cause == "":
-		return nil
-	case cause == replay.NoMemory:
-		return s.r.errNoMemory()
-	case cause == replay.LocksLost && s.r.now >= w.clock.Due() && !w.clientIdle():
-		return failure.NoPrimary // to ask about them
-	default:
-		return failure.NotReplayed(cause)
+	return ruling.Stakes{
+		MayHaveCommitted: mayHaveCommitted, Flags: w.flags, Pin: s.pin, Opaque: w.doubts.Opaque(), Blind: w.doubts.Blind(),
+		MayHaveAcquired: w.flags&(effects.Acquires|effects.Holds) != 0 && !w.holdings.IsNothing() && s.mayHaveAcquired(),
+		HasLocks:        s.locks.Any(), CountsOnLocks: s.locks.CountedOn(), OutOfSight: w.lostOutOfSight(mayHaveCommitted),
 	}
-}
-
-// lostHoldings is the part of lostState that is known beforehand.
-func (s *Session) lostHoldings(mayHaveCommitted bool) *wire.Error {
-	switch w := s.w; {
-	case s.pin != 0:
-		return leftover.Lost(s.pin)
-	case w.doubts.Opaque(), w.doubts.Blind() && mayHaveCommitted:
-		return leftover.Lost(session.Unnamed)
-	case s.mayHaveAcquired() && w.flags&effects.Opaque == 0 && mayHaveCommitted && !w.holdings.IsNothing():
-		return leftover.Lost(leftover.Any)
-	case s.locks.CountedOn() && w.flags&effects.Opaque == 0, s.locks.Any() && w.flags&effects.SessionLock != 0 && mayHaveCommitted:
-		return leftover.Lost(session.AdvisoryLocks)
-	}
-	return s.w.lostOutOfSight(mayHaveCommitted)
 }
 
 // lostState names session state that has gone with the backend, if any has.
 func (s *Session) lostState() *wire.Error {
 	w := s.w
-	mayHaveCommitted := w.commit.Phase() != replay.Void
-	switch lost := s.lostHoldings(mayHaveCommitted); {
+	switch lost := s.stakes(w.commit.Phase() != replay.Void).Holdings(); {
 	case lost != nil:
 		return lost
 	case s.leftUnjudged():
 		return errLostToDefinition
-	case w.commit.Phase() == replay.Proven:
-		if name := w.delta.Unread(); name != "" {
-			return failure.StateLost(replay.SessionSettings, "the setting "+name)
-		}
-	case mayHaveCommitted && w.delta.Any(session.Outlasting):
-		return leftover.ErrChangesLost
 	}
-	return nil
+	return ruling.Changes(&w.commit, &w.delta)
 }
 
 // overAnyway finishes a transaction that had failed, was being rolled back or had nothing to commit,

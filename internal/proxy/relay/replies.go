@@ -82,7 +82,7 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.holdings.cursor.Take(msg)
 		return
 	} else if e.reads == exchange.RequestEnded && kind == wire.CloseComplete {
-		s.requestEnded(wire.InBlock)
+		s.w.requestEnded(wire.InBlock)
 	} else if kind != wire.DataRow {
 		return
 	}

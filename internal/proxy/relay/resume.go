@@ -6,7 +6,6 @@ import (
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/interruption"
-	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -78,19 +77,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 
 // goTo takes a place in input of some length.
 func (s *Session) goTo(at *takeover.Place, input int, t *takeover.Times) {
-	var running script.Script
-	if at.InScript {
-		running = script.Resumed(at.Script, at.Next, at.Total, at.Stopped)
-	}
-	var begin block.Begin
-	if at.Block {
-		begin = block.Begin{Statement: sqlBegin, Effects: &effects.Statement{Kind: effects.Begin, Isolation: at.Isolation}}
-		if at.Begin != nil {
-			begin.Statement = s.r.control(at.Begin)
-		}
-	}
-	client := block.Restored(at.Status, at.Block, at.Inherited, begin, at.Savepoint)
-	if s.w.cursor = dialogue.Restored(input-at.Unread, at.Skip, client, running); at.Block {
+	if s.w.cursor = at.Restore(input, sqlBegin, s.r.control); at.Block {
 		s.startBlockClock()
 		s.w.blockAt -= t.BlockAge(s.r.world)
 	}
@@ -191,15 +178,8 @@ func (s *Session) restartInherited(h *takeover.Heir) {
 
 // refusesInherited fails the next message that could run or parse something, if there is a refusal for it, and reports whether it has.
 func (s *Session) refusesInherited() bool {
-	if s.kept.Heir().Refusal() == nil {
-		return false
-	}
-	w, h := s.w, s.kept.Heir()
-	if w.Script.Active() {
-		if w.Script.Stopped() {
-			return false
-		}
-	} else if msg := wire.First(w.unread()); msg == nil || w.Skips() || msg[0] != wire.Parse && msg[0] != wire.Bind && msg[0] != wire.Describe && msg[0] != wire.Execute {
+	h := s.kept.Heir()
+	if h.Refusal() == nil || !takeover.RunsNext(&s.w.cursor, s.w.unread()) {
 		return false
 	}
 	if refusal := h.Refusal(); s.caughtUp() {

@@ -14,8 +14,7 @@ import (
 // then skips all of the requests, where after a Sync each would commit on its own.
 
 // runsAhead reports whether the request that ends at this place in the input need not be waited for.
-func (s *Session) runsAhead(end int) bool {
-	w := s.w
+func (w *work) runsAhead(end int) bool {
 	return end < w.answeredTo && w.journal.Verifying() && w.HasBlock() && w.Status() == wire.InBlock && !w.hadError && !w.unreported
 }
 
@@ -27,8 +26,7 @@ func (s *Session) runAhead() {
 }
 
 // requestEnded takes the end of that message's replies.
-func (s *Session) requestEnded(status byte) {
-	w := s.w
+func (w *work) requestEnded(status byte) {
 	w.ahead--
 	w.out.Ready(status)
 }

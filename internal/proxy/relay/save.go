@@ -24,8 +24,7 @@ type Keepable = takeover.Keepable
 // keeping is the relay's part.
 type keeping struct {
 	arena   *checkpoint.Arena // nil if no session is kept
-	encode  func(Login) []byte
-	logins  map[*class]*keptLogin
+	logins  takeover.Logins[*class]
 	scratch []byte
 	retryAt time.Duration // see keepAgain
 	early   earlyCancels
@@ -37,39 +36,19 @@ type Login struct {
 	SnapshotDefault bool
 }
 
-type keptLogin struct {
-	note            *checkpoint.Note
-	credentials     any
-	snapshotDefault bool
-}
-
 // kept is a session's part.
 type kept = takeover.Kept[*class, *Backend]
 
 // KeepIn has sessions kept from now on. encode gives what Inherit's decode takes.
 func (r *Relay) KeepIn(arena *checkpoint.Arena, encode func(Login) []byte) {
-	r.keeping = keeping{arena: arena, encode: encode, logins: map[*class]*keptLogin{}}
+	stamp := func(c *class) (takeover.Stamp, bool) {
+		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault}, c.sessions != 0
+	}
+	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c *class) []byte { return encode(Login{c.Identity, c.snapshotDefault}) })}
 }
 
 // SaveLogins brings the classes' notes up to date. It is told of credentials that have changed within.
-func (r *Relay) SaveLogins(changed any) {
-	for c, l := range r.keeping.logins {
-		if c.sessions == 0 {
-			l.note.Close()
-			delete(r.keeping.logins, c)
-		} else if l.credentials != c.Credentials || l.credentials == changed || l.snapshotDefault != c.snapshotDefault {
-			l.credentials, l.snapshotDefault = c.Credentials, c.snapshotDefault
-			l.note.Set(r.keeping.encode(Login{c.Identity, c.snapshotDefault}))
-		}
-	}
-}
-
-func (k *keeping) noteOf(c *class) uint32 {
-	if k.logins[c] == nil {
-		k.logins[c] = &keptLogin{k.arena.NewNote(k.encode(Login{c.Identity, c.snapshotDefault})), c.Credentials, c.snapshotDefault}
-	}
-	return k.logins[c].note.Cell()
-}
+func (r *Relay) SaveLogins(changed any) { r.keeping.logins.Save(changed) }
 
 // startKeeping is for a session that has been greeted, and is between transactions.
 func (s *Session) startKeeping() {
@@ -142,7 +121,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	}
 	k.NoteIdleness(&p, s.readyAt, !s.request.UnderWay() && (w == nil || len(w.unread()) == 0), s.r.world)
 	k.SaveInput(&p, in)
-	k.BelongsTo(s.class, s.r.keeping.noteOf)
+	k.BelongsTo(s.class, &s.r.keeping.logins)
 	head := takeover.Head{Inherited: s.inherited, Unheard: s.unheard}
 	if v := &s.r.visibility; !v.ShowsEnough(&s.seen) {
 		head.Seen, head.Primary = v.Seen(&s.seen), v.Primary()
@@ -188,12 +167,8 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 		known, p.Owed = w.placeAfterLoss(known, p.Owed)
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
-	if p.Restarts = (portals.empty() || portals.unnamed.done) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets()); p.Restarts {
-		p.Restarts = w.notePlace(&p.Start, start, true)
-	}
-	if p.GoesOn = live.Script.Unfinished(); !w.notePlace(&p.Live, live, !p.Owed && !p.Restarts) {
-		p.Owed = true // the script is cut short by an error
-	}
+	restarts := (portals.empty() || portals.unnamed.done) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets())
+	p.NotePlaces(live, start, len(w.journal.In), restarts)
 	if w.started {
 		s.noteOutcome(&p.End, live)
 	}
@@ -225,18 +200,6 @@ func (s *Session) heldByProcess() *wire.Error {
 		return w.lostOutOfSight(false)
 	}
 	return nil
-}
-
-// notePlace reports whether a successor could go on from there. It cannot without the script.
-func (w *work) notePlace(at *takeover.Place, c *cursor, withScript bool) bool {
-	*at = takeover.Place{Unread: len(w.journal.In) - c.Pos(), InScript: c.Script.Active(), Skip: c.Skips(), Block: c.HasBlock(), Inherited: c.Chained(), Status: c.Status(), Savepoint: c.Savepoint()}
-	if c.HasBlock() && c.OpenedBy().Statement != nil {
-		at.Begin, at.Isolation = c.OpenedBy().Statement.Text, c.OpenedBy().Effects.Isolation
-	}
-	if !c.Script.Active() {
-		return true
-	}
-	return withScript && at.KeepScript(c.Script.Message(), c.Script.Next(), c.Script.Total(), c.Script.Stopped())
 }
 
 func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
@@ -275,20 +238,12 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 	o.Reply, o.Statements = r.keeping.scratch[:len(reply)], r.keeping.scratch[len(reply):]
 }
 
-// lostIfCommitted is lostState for a successor, which has none of the values that have been read back, even if the commit is proven.
+// lostIfCommitted is lostState for a successor.
 func (s *Session) lostIfCommitted(replied bool) *wire.Error {
-	if lost := s.w.lostOutOfSight(true); lost != nil {
+	w := s.w
+	switch lost := s.stakes(true).ForSuccessor(&w.delta, w.holdings.cursor != nil); {
+	case lost != nil:
 		return lost
-	}
-	switch w := s.w; {
-	case w.holdings.cursor != nil:
-		return leftover.Lost(session.HeldCursors)
-	case w.doubts.Blind():
-		return leftover.Lost(session.Unnamed)
-	case w.flags&(effects.Acquires|effects.Holds) != 0 && w.flags&effects.Opaque == 0 && !w.holdings.IsNothing() && s.mayHaveAcquired():
-		return leftover.Lost(leftover.Any)
-	case w.delta.Any(session.Outlasting):
-		return leftover.ErrChangesLost
 	case !replied && s.statements.ChangedBySQL(w.out.Told):
 		return errStatementsLost
 	case w.check != 0 && slices.ContainsFunc(w.relied, s.class.db.mayHaveChanged): // last, since a successor may lift it

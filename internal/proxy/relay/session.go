@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -165,7 +166,7 @@ func (s *Session) end(e *wire.Error) {
 	if s.closed {
 		return
 	}
-	if s.request.PartlyDone() && !aimedAtSession(e.Code) {
+	if s.request.PartlyDone() && !ruling.AimedAtSession(e.Code) {
 		s.client.Interrupt(s.report(failure.PartlyDone(e)))
 	}
 	if s.client.End(s.report(failure.WithSeverity(wire.SeverityFatal, e))) {
@@ -353,7 +354,7 @@ func (s *Session) sync(msg []byte) {
 	case w.flight.Open() && s.joinNext(msg):
 	case w.flight.Open() && !w.HasBlock(), w.backendBlock.Wrapped(), w.train.Joined() > 0:
 		s.commit(nil)
-	case w.flight.Open() && s.runsAhead(w.Pos()+len(msg)):
+	case w.flight.Open() && w.runsAhead(w.Pos()+len(msg)):
 		s.sendClose('S', noStatement, exchange.Support)
 		s.runAhead()
 		w.Consume(len(msg))

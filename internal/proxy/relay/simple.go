@@ -129,7 +129,7 @@ func (s *Session) runPiece() {
 	if s.needsWrapper(stmts, len(all) > 1, last) {
 		s.wrap(block.ForQuery)
 	}
-	msg, values := s.pieceMessage(c.Next(), end, s.guardedPiece(plan.Rewritten(), stmts)), s.notePiece(stmts, c.Next())
+	msg, values := s.pieceMessage(c.Next(), end, s.guardedPiece(plan.Rewritten(), stmts)), s.valuesRun().NotePiece(c, stmts, s.statementText)
 	w.before = risks{w.flags, w.commit.Risk()}
 	c.RunTo(end)
 	s.note(stmts)
@@ -154,7 +154,7 @@ func (s *Session) runPiece() {
 	s.copyCursor(stmts, c.Text())
 	s.followIntrospection(stmts)
 	switch {
-	case last && !w.flight.Open() && leavesBlockAsItIs(&stmts[0]) && s.runsAhead(w.Pos()):
+	case last && !w.flight.Open() && leavesBlockAsItIs(&stmts[0]) && w.runsAhead(w.Pos()):
 		s.runAhead()
 		s.closeScript()
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:

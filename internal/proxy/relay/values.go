@@ -8,16 +8,15 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
-// The transaction's generated.Values decides how a replay keeps the ids, UUIDs and time that its client has seen.
-// This file shows it the statements and their replies, and sends the texts that it makes.
+// This file sends the texts by which a replay keeps its generated values, or is guarded. See packages samevalues and tenure.
 
 // keptStatement is the name under which such a text is prepared.
 const keptStatement = session.ReservedPrefix + "kept"
@@ -33,52 +32,13 @@ func (db *database) orDefaultPath(path string) string {
 	return path
 }
 
-// asGenerating describes a statement at the cursor. text is nil if it is not the one that runs.
-func (s *Session) asGenerating(q *effects.Query, st *effects.Statement, index int, text, bind []byte) generated.Statement {
-	if body := s.executes(st); body != nil {
-		both := body[0]
-		both.Flags, both.Sequences = both.Flags|st.Flags, slices.Concat(both.Sequences, st.Sequences)
-		st, text = &both, nil
-	}
-	at := generated.Place{Message: s.w.Pos() + len(bind), Statement: index}
-	// A replay restarts a sequence again, and must then draw its values again too.
-	restarted := s.w.tenure.MayHaveRestarted() && len(st.Sequences) > 0
-	return generated.Statement{At: at, Query: q, Effects: st, Unseen: s.unseen(st) && !effects.IsBare(st) || restarted, Text: text, Bind: bind}
-}
-
-// notesValues reports whether the client may be answered for generated values before they are committed.
-func (s *Session) notesValues(stmts []effects.Statement) bool {
+// valuesRun is the attempt at the cursor.
+func (s *Session) valuesRun() samevalues.Run {
 	w := s.w
-	if !w.HasBlock() && (w.plan.Read() || w.plan.LoneWrite()) {
-		return false
+	return samevalues.Run{
+		Reader: (*statementReader)(s), Values: &w.values, Pos: w.Pos(), Restarted: w.tenure.MayHaveRestarted(),
+		MayShow: (w.HasBlock() || !w.plan.Read() && !w.plan.LoneWrite()) && w.Status() != wire.Failed,
 	}
-	for i := 0; i < len(stmts) && w.Status() != wire.Failed; i++ {
-		if st := &stmts[i]; generated.Matters(st) || w.values.Watches() || st.Kind == effects.Execute || s.unseen(st) {
-			return true
-		}
-	}
-	return false
-}
-
-// notePiece follows statements of a Query that are being sent, and returns the ticket of the first.
-func (s *Session) notePiece(stmts []effects.Statement, start int) (first generated.Ticket) {
-	w := s.w
-	if !s.notesValues(stmts) || w.Script.Sets() != nil {
-		w.values.Skip()
-		return 0
-	}
-	for i := range stmts {
-		var text []byte
-		if stmts[i].Flags&effects.ReadsSequence != 0 || w.values.Watches() {
-			text = s.statementText(start + i)
-		}
-		if ticket := w.values.Note(s.asGenerating(w.Script.Query(), &stmts[i], start+i, text, nil)); i == 0 {
-			first = ticket
-		} else if first+ticket != 0 && (first == 0 || int(ticket-first) != i) {
-			w.values.Forget() // an earlier run has cut the Query elsewhere
-		}
-	}
-	return first
 }
 
 func (s *Session) statementText(index int) []byte {
@@ -88,23 +48,12 @@ func (s *Session) statementText(index int) []byte {
 	return s.w.Script.PieceText(index, index+1, s.told.Lexing)
 }
 
-func boundText(st *session.Statement) []byte {
-	if st.SQL {
-		return nil
-	}
-	return st.Written()
-}
-
-// noteBound is notePiece for a Bind.
+// noteBound follows a Bind that is being sent.
 func (s *Session) noteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
 	if len(stmts) == 1 && tenure.HeedsTime(&stmts[0]) && s.w.tenure.Bound(&stmts[0], exchange.Parameters(bind), s.unseen(&stmts[0])) {
 		s.restOn(effects.OnChance, nil)
 	}
-	if len(stmts) != 1 || !s.notesValues(stmts) {
-		s.w.values.Skip()
-		return 0
-	}
-	return s.w.values.Note(s.asGenerating(st.Query, &stmts[0], 0, boundText(st), bind))
+	return s.valuesRun().NoteBound(st, stmts, bind)
 }
 
 // planPiece comes between enter and the next statement of a Query. If it returns false, the session is parked.
@@ -113,7 +62,7 @@ func (s *Session) planPiece(stmts []effects.Statement) (*generated.Plan, bool) {
 	if !w.values.Keeps() || w.Script.Sets() != nil || w.skips(&stmts[0]) {
 		return nil, true
 	}
-	return s.planValues(s.asGenerating(w.Script.Query(), &stmts[0], w.Script.Next(), s.statementText(w.Script.Next()), nil), nil, s.told.Lexing)
+	return s.planValues(s.valuesRun().Describe(w.Script.Query(), &stmts[0], w.Script.Next(), s.statementText(w.Script.Next()), nil), nil, s.told.Lexing)
 }
 
 // planBound is planPiece for a Bind.
@@ -121,7 +70,7 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 	if w := s.w; !w.values.Keeps() || len(stmts) != 1 || w.skips(&stmts[0]) {
 		return nil, true
 	}
-	return s.planValues(s.asGenerating(st.Query, &stmts[0], 0, boundText(st), bind), st.ParameterTypes(), st.Parsed.Lexing)
+	return s.planValues(s.valuesRun().Describe(st.Query, &stmts[0], 0, samevalues.BoundText(st), bind), st.ParameterTypes(), st.Parsed.Lexing)
 }
 
 func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
@@ -202,18 +151,8 @@ func (s *Session) noteValues(e *expect, p []byte, isRow bool) {
 	}
 }
 
-// rewindValues comes before the journal's own Rewind.
-func (w *work) rewindValues() {
-	if w.journal.Verifying() {
-		w.values.Rewind(0)
-	} else {
-		w.values.Rewind(w.journal.Passed())
-	}
-}
-
 // withCurrvals returns the text to send for inserts whose backend lacks the currval that a column's default asks for, or nil.
-// No SQL gives a backend that, and only a call in the client's text can be given the session's. So the default is written out.
-func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, lexing effects.Lexing) (spelt []byte) {
+func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, lexing effects.Lexing) []byte {
 	w := s.w
 	if len(s.sequences) == 0 || !readsSequence(stmts) || w.values.Keeps() || effects.ShowsText(stmts) || w.query == nil {
 		return nil
@@ -224,25 +163,37 @@ func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, 
 	if !s.class.db.Analyzer().DefaultsToCurrval(w.query, lacked) {
 		return nil
 	}
-	text := written()
-	scope, copied := effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}, 0
-	for i, span := range sqltext.Split(text, lexing, nil) {
-		if i >= len(stmts) || setsPath(&stmts[i]) {
-			break
-		}
-		st := &stmts[i]
-		if st.Kind != effects.Plain || st.Flags&(effects.ReadsSequence|effects.Writes) != effects.ReadsSequence|effects.Writes || st.Overloads || s.unseen(st) {
-			continue
-		}
-		insert := generated.SpellCurrvals(text[span.Start:span.End], scope, func(oid uint32) bool {
-			return lacked(oid) && !slices.Contains(s.sequences.Affected(nil, st.Sequences), oid)
-		})
-		if insert != nil {
-			spelt, copied = slices.Concat(spelt, text[copied:span.Start], []byte(" "), insert), span.End
-		}
+	return s.valuesRun().SpellCurrvals(written(), stmts, effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}, &s.sequences, lacked)
+}
+
+// withGuard returns the text to send for statements that end at a place in the input, or nil for their own.
+func (w *work) withGuard(rewritten, own []byte, stmts []effects.Statement, lexing effects.Lexing, end int) []byte {
+	return w.tenure.WithGuard(stmts, tenure.Text{Own: own, Rewritten: rewritten, Lexing: lexing, Answered: end <= w.answeredTo}, &w.basis, w.journal.Verifying())
+}
+
+// guardedBind is withCurrvals and withGuard for the Bind at the cursor, which must be executed before the next.
+func (s *Session) guardedBind(rewritten []byte, stmts []effects.Statement) []byte {
+	w := s.w
+	if st := w.executing; rewritten == nil && st.Parsed != nil {
+		rewritten = withCurrvals(s, func() []byte { return samevalues.BoundText(st) }, stmts, st.Parsed.Lexing)
 	}
-	if spelt == nil {
-		return nil
+	if w.basis.Suspects() == "" {
+		return rewritten
 	}
-	return append(spelt, text[copied:]...)
+	if n := tenure.UpToExecute(w.unread()); n > 0 {
+		return w.withGuard(rewritten, samevalues.BoundText(w.executing), stmts, w.executing.Parsed.Lexing, w.Pos()+n)
+	}
+	w.tenure.BoundUnguarded()
+	return rewritten
+}
+
+// guardedPiece is the same for the next statements of a Query.
+func (s *Session) guardedPiece(rewritten []byte, stmts []effects.Statement) []byte {
+	if c := &s.w.Script; rewritten == nil && c.Sets() == nil && c.Message()[0] == wire.Query {
+		rewritten = withCurrvals(s, func() []byte { return s.w.Script.PieceText(c.Next(), c.Next()+len(stmts), s.told.Lexing) }, stmts, s.told.Lexing)
+	}
+	if s.w.basis.Suspects() == "" {
+		return rewritten
+	}
+	return s.w.withGuard(rewritten, s.statementText(s.w.Script.Next()), stmts, s.told.Lexing, s.w.Pos())
 }

@@ -16,10 +16,10 @@ import (
 	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
+	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -87,9 +87,9 @@ type txn struct {
 	basis      replay.Basis
 	values     generated.Values
 	respite    placing.Respite
-	caughtUp   route.Ticket // taken when its replay had matched all that the client saw
-	hadError   bool         // a server has given its client one
-	answeredTo int          // the place in the input up to which the client has had whole answers
+	caughtUp   replayqueue.CatchUp
+	hadError   bool // a server has given its client one
+	answeredTo int  // the place in the input up to which the client has had whole answers
 	awaited    dialogue.Unanswered
 
 	initial *session.Parameters // as they stood when it began

@@ -14,8 +14,8 @@ import (
 // Standing is how far a replay has come. The zero value is of one that is over.
 type Standing struct {
 	Locks      replay.LockState
-	LockEpoch  uint64       // in which it last had them
-	CaughtUp   route.Ticket // taken when it had matched all that its client saw
+	LockEpoch  uint64 // in which it last had them
+	CaughtUp   CatchUp
 	HasBackend bool
 	Database   string
 	Catalog    *effects.Analyzer
@@ -59,7 +59,7 @@ func (q *Queue[R]) Tell(request *control.FrontierRequest, behind int, standing f
 	for _, r := range q.replays {
 		switch s := standing(r); {
 		case !s.Locks.Awaited():
-		case s.CaughtUp != 0:
+		case s.CaughtUp.ticket != 0:
 			caughtUp = true
 		case s.Locks == replay.Doubted:
 			behind += 3
@@ -83,9 +83,9 @@ func (q *Queue[R]) Settle(f *route.Frontier, standing func(R) Standing, settle f
 		if !s.Locks.Awaited() || f.Latest.Epoch <= s.LockEpoch {
 			continue
 		}
-		_, answered := f.FreshAt(s.CaughtUp)
+		_, answered := f.FreshAt(s.CaughtUp.ticket)
 		switch follows := f.Latest.Follows == s.LockEpoch; {
-		case follows && s.CaughtUp != 0 && answered:
+		case follows && s.CaughtUp.ticket != 0 && answered:
 			settle(r, true)
 		case !follows || !f.Latest.Replaying:
 			settle(r, false)

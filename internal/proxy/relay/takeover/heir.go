@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/replay"
@@ -104,6 +105,15 @@ func (h *Heir) Refusal() *wire.Error {
 		return nil
 	}
 	return h.refusal
+}
+
+// RunsNext reports whether the next message at a place could run or parse something, and so is to get it.
+func RunsNext(at *dialogue.Place, unread []byte) bool {
+	if at.Script.Active() {
+		return !at.Script.Stopped()
+	}
+	msg := wire.First(unread)
+	return msg != nil && !at.Skips() && (msg[0] == wire.Parse || msg[0] == wire.Bind || msg[0] == wire.Describe || msg[0] == wire.Execute)
 }
 
 // Refused notes that it has been given.

@@ -162,10 +162,10 @@ func (k *Kept[C, B]) SaveInput(p *Progress, in []byte) {
 	}
 }
 
-// BelongsTo notes the session's class. noteOf gives the cell that has its login.
-func (k *Kept[C, B]) BelongsTo(class C, noteOf func(C) uint32) {
+// BelongsTo notes the session's class.
+func (k *Kept[C, B]) BelongsTo(class C, logins *Logins[C]) {
 	if k.class != class {
-		k.class, k.login = class, noteOf(class)
+		k.class, k.login = class, logins.cell(class)
 	}
 }
 

@@ -196,15 +196,6 @@ func (p *Progress) InputNeeded() int {
 	return p.Live.Unread
 }
 
-// KeepScript adds the Query in which it is, and reports whether that is small enough.
-func (at *Place) KeepScript(msg []byte, next, total int, stopped bool) bool {
-	if len(msg) > MaxQuery || len(msg) > maxKeptScript && next > 0 {
-		return false
-	}
-	at.Script, at.Next, at.Total, at.Stopped = msg, next, total, stopped
-	return true
-}
-
 func (at *Place) append(dst []byte) []byte {
 	dst = checkpoint.AppendUint(checkpoint.AppendFlags(dst, at.InScript, at.Stopped, at.Skip, at.Block, at.Inherited), at.Unread)
 	if dst = append(dst, at.Status); at.InScript {

@@ -34,9 +34,16 @@ type dependencies struct {
 type Statement struct {
 	*effects.Statement
 	Body        []effects.Statement // what it runs, if it is an EXECUTE
+	AllFlags    effects.Flags       // with those of its body
 	Unknown     bool                // what it runs may use objects that the catalog lacks
 	InBlock     bool
 	MeetsOwnDDL bool // it may use something that its transaction has changed
+}
+
+// Reader tells that of a session's statements.
+type Reader interface {
+	InContext(st *effects.Statement) Statement
+	Unknown(st *effects.Statement) bool // it may use objects that the catalog lacks
 }
 
 // Runs returns its body, or else itself.
@@ -75,7 +82,7 @@ func (d *dependencies) DependencyOf(c Statement) (effects.Dependency, []effects.
 		return effects.OnOwnRows, nil
 	case d.stored.mayMislead(st):
 		return effects.OnChance, nil
-	case HoldsRows(st) && c.InBlock:
+	case holdsRows(st) && c.InBlock:
 		return max(on, effects.OnOtherRows), tables
 	case st.Flags&(effects.Writes|effects.Schema) == effects.Writes && c.MeetsOwnDDL:
 		return max(on, effects.OnOtherRows), nil // the catalog does not show what the transaction's own DDL has it set off
@@ -137,12 +144,6 @@ func (d *dependencies) Bound(st *effects.Statement, values wire.Reader, unknown 
 	}
 	return byChance
 }
-
-// HasSight reports whether it has been noted which commits the attempt sees.
-func (d *dependencies) HasSight() bool { return d.sight.To != 0 }
-
-// Sees notes that the next statement sees every commit up to a position.
-func (d *dependencies) Sees(upTo control.LSN) { d.sight.To = upTo }
 
 // MissedSight notes that it is too late to find out what the statements so far have seen.
 func (d *dependencies) MissedSight() { d.sight.To = max(d.sight.To, 1) }

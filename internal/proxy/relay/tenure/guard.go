@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
 )
 
 // The agent may let a transaction be replayed on condition that its statements use no row that some unseen commits made.
@@ -35,6 +36,19 @@ func (c *comparison) WithGuard(stmts []effects.Statement, t Text, b *replay.Basi
 	}
 	c.hasGuard = &stmts[0]
 	return text
+}
+
+// UpToExecute returns the length of some input from its Bind to the end of the Execute that comes next, or zero if none does.
+func UpToExecute(in []byte) int {
+	end := wire.Size(in)
+	for msg := range wire.Messages(in[end:]) {
+		if end += len(msg); msg[0] == wire.Execute {
+			return end
+		} else if msg[0] != wire.Describe {
+			break
+		}
+	}
+	return 0
 }
 
 // BoundUnguarded follows a Bind whose Execute does not come next.

@@ -10,5 +10,5 @@ func HoldsCursor(st *effects.Statement) bool {
 	return st.Flags&(cursor|effects.Writes) == cursor && st.Kind == effects.Plain
 }
 
-// HoldsRows reports whether it does so over a table.
-func HoldsRows(st *effects.Statement) bool { return HoldsCursor(st) && st.ReadsRows }
+// holdsRows reports whether it does so over a table.
+func holdsRows(st *effects.Statement) bool { return HoldsCursor(st) && st.ReadsRows }

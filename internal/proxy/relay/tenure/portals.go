@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -28,9 +29,26 @@ func (d *dependencies) NeedsSightToBind(stmts []effects.Statement, named bool, r
 	return true
 }
 
-// NeedsSightToCut is the same for an Execute that has a limit.
-func (d *dependencies) NeedsSightToCut(stmts []effects.Statement) bool {
-	return d.sight.To == 0 && slices.ContainsFunc(stmts, mayRestOnMoreIfCut)
+// MayCut follows an Execute that has a limit. Any statement that is sent now sees every commit up to seen.
+func (d *dependencies) MayCut(stmts []effects.Statement, seen control.LSN) {
+	if d.sight.To == 0 && slices.ContainsFunc(stmts, mayRestOnMoreIfCut) {
+		d.sight.To = seen
+	}
+}
+
+// Cut tells on what more a statement rests once its portal is suspended, and reports whether that has rows of some table yet to give.
+// A write has then run to its end, and its client may never have the count.
+func Cut(c Statement, restOn func(effects.Dependency, []effects.TableChanges)) bool {
+	st := c.Runs()
+	if c.Body == nil && st.Kind == effects.Execute { // of a statement that is gone by now
+		restOn(effects.OnChance, nil)
+	}
+	if st.IfCut != nil && c.Unknown {
+		restOn(st.IfCut.Dependency, nil)
+	} else if st.IfCut != nil {
+		restOn(st.IfCut.Dependency, st.IfCut.RestsOn)
+	}
+	return st.ReadsRows
 }
 
 func mayRestOnMoreIfCut(st effects.Statement) bool {

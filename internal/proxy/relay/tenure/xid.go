@@ -3,6 +3,9 @@ package tenure
 import (
 	"encoding/binary"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 )
@@ -20,55 +23,87 @@ const (
 	xidNone             // the answer, and no write has been sent since
 )
 
-// SoFar is what an attempt has done when its xid is to be asked.
-type SoFar struct {
-	Flags         effects.Flags // of all its statements
-	Changes       int           // to the session
-	HeardSettings bool          // the hash of those of its first write
+// Attempt is how one stands when there may be something to ask.
+type Attempt struct {
+	Reader
+	Flags   effects.Flags // of all its statements
+	Changes int           // to the session
+	Seen    control.LSN   // any statement that is sent now sees every commit up to there
+
+	Barred        bool // it could not be replayed anyway
+	InOpenBlock   bool // which has not failed
+	SnapshotTaken bool // so that a query of the proxy's changes nothing
+	HeardSettings bool // the hash of those of its first write
+	FirstRun      bool // by analyses that are trusted
 }
 
-// LacksXID reports whether the xid is neither known nor being asked.
-func (t *Tenure) LacksXID() bool { return t.xid == 0 && t.xidState != xidAsked }
-
-// MayHaveWritten reports whether the statements so far, which have these flags, may have got one.
-func (t *Tenure) MayHaveWritten(flags effects.Flags) bool {
-	return flags&effects.Writes != 0 && t.xidState != xidNone
-}
-
-// AskBefore returns what to ask ahead of statements that need the xid. mayPutOff says that they are one which OnlyWritesRows, of a first run.
-func (t *Tenure) AskBefore(done SoFar, mayPutOff bool) probe.Facts {
-	first := done.Flags&effects.Writes == 0
-	if first {
-		t.changesAtWrite = int32(done.Changes)
+// AskBefore returns what must be asked ahead of statements that are about to run in a block.
+func (t *Tenure) AskBefore(next []effects.Statement, a Attempt) (f probe.Facts) {
+	if t.needsXID(next, &a) {
+		first := a.Flags&effects.Writes == 0
+		if first {
+			t.changesAtWrite = int32(a.Changes)
+		}
+		if (first || t.xidState == xidNone) && a.FirstRun && len(next) == 1 && t.onlyWritesRows(a.InContext(&next[0])) {
+			t.xidState = xidPutOff
+		} else {
+			f = t.askXID(probe.XID, &a)
+		}
 	}
-	if (first || t.xidState == xidNone) && mayPutOff {
-		t.xidState = xidPutOff
+	// A snapshot is asked ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
+	for i := 0; i < len(next) && t.sight.To == 0; i++ {
+		if on, _ := t.DependencyOf(a.InContext(&next[i])); on == effects.OnOtherRows {
+			return f | t.TakeSight(&next[0], a)
+		}
+	}
+	return f
+}
+
+// AskAfter returns what must be asked at the end of a request, apart from sequences. lasting is the flags of what may outlast a transaction.
+func (t *Tenure) AskAfter(a Attempt, lasting effects.Flags) probe.Facts {
+	switch {
+	case !t.needsXID(nil, &a):
 		return 0
+	case t.xidState == xidPutOff && a.Flags&(effects.ForceMarker|effects.Locks|lasting) == 0:
+		return t.askXID(probe.XIDIfAssigned, &a)
+	default:
+		return t.askXID(probe.XID, &a)
 	}
-	return t.askXID(probe.XID, done)
 }
 
-// AskAfter returns what to ask at the end of a request that needs it. lasting is the flags of what may outlast a transaction.
-func (t *Tenure) AskAfter(done SoFar, lasting effects.Flags) probe.Facts {
-	if t.xidState == xidPutOff && done.Flags&(effects.ForceMarker|effects.Locks|lasting) == 0 {
-		return t.askXID(probe.XIDIfAssigned, done)
+// TakeSight notes which commits the next statement sees, and returns what to ask for that, if a query for the sake of a replay may come first.
+func (t *Tenure) TakeSight(next *effects.Statement, a Attempt) probe.Facts {
+	if t.sight.To = a.Seen; a.InOpenBlock && !a.Barred && (a.SnapshotTaken || next.ReadsRows || effects.TakesSnapshot(next)) {
+		return probe.Snapshot
 	}
-	return t.askXID(probe.XID, done)
+	return 0
 }
 
-// OnlyWritesRows reports whether a statement leaves the settings alone, raises no notice, and has done nothing if it got no xid.
-func (t *Tenure) OnlyWritesRows(st Statement) bool {
+// needsXID reports whether a write has been sent or is next, and a query would not take the snapshot too soon.
+func (t *Tenure) needsXID(next []effects.Statement, a *Attempt) bool {
+	if t.xid != 0 || t.xidState == xidAsked {
+		return false
+	}
+	writes := a.Flags&effects.Writes != 0 && t.xidState != xidNone
+	for i := range next {
+		writes = writes || a.InContext(&next[i]).AllFlags&effects.Writes != 0 || holdsRows(&next[i]) // which relies on its tables' locks
+	}
+	return writes && !a.Barred && (a.SnapshotTaken || len(next) > 0 && effects.TakesSnapshot(&next[0]))
+}
+
+// onlyWritesRows reports whether a statement leaves the settings alone, raises no notice, and has done nothing if it got no xid.
+func (t *Tenure) onlyWritesRows(st Statement) bool {
 	const harmless = effects.Writes | effects.PrimaryOnly | effects.ForceMarker | effects.TransactionTime | effects.Deferred
 	on, _ := t.DependencyOf(st)
 	return st.Kind == effects.Plain && st.Flags&^harmless == 0 && !st.RunsCode && len(st.Sets) == 0 && !st.SetsAny && on == effects.OnOwnRows && !st.Unknown
 }
 
 // askXID returns the facts of a first write.
-func (t *Tenure) askXID(how probe.Facts, done SoFar) probe.Facts {
+func (t *Tenure) askXID(how probe.Facts, a *Attempt) probe.Facts {
 	if t.xidState != xidPutOff {
-		t.changesAtWrite = int32(done.Changes)
+		t.changesAtWrite = int32(a.Changes)
 	}
-	if t.xidState = xidAsked; done.HeardSettings {
+	if t.xidState = xidAsked; a.HeardSettings {
 		return how
 	}
 	return how | probe.StartTime | probe.SettingsHash
@@ -97,3 +132,18 @@ func (t *Tenure) MayHaveXID() {
 		t.xidState = xidUnasked
 	}
 }
+
+// statements has the statement for each set.
+var statements = func() (all [probe.AllFacts + 1]*session.Statement) {
+	for i := range all {
+		if f := probe.Facts(i); f&probe.LastValue != 0 {
+			all[i] = session.Own(f.Query(), exchange.OIDOID)
+		} else {
+			all[i] = session.Own(f.Query())
+		}
+	}
+	return all
+}()
+
+// Asking returns the one statement that asks all of some facts.
+func Asking(f probe.Facts) *session.Statement { return statements[f] }
