@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
@@ -65,7 +66,7 @@ type Backend struct {
 	settings        session.Settings // where they differ from a new connection's
 	schemas         uint32           // where its search path leads, as in eager.Settings; only a hint
 	churn           churn
-	login           backendLogin
+	login           login.Backend
 	reported        session.Settings
 	reportedHash    uint64
 	snapshotDefault bool
@@ -113,7 +114,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 
 func (r *Relay) confirmBackends() {
 	for _, b := range r.backendsIn(pool.Unconfirmed) {
-		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.proven && b.queue.Len() == 0 {
+		if _, answered := r.frontier.FreshAt(b.ticket); answered && b.State == pool.Unconfirmed && b.login.Proven() && b.queue.Len() == 0 {
 			b.shareIsolation()
 			b.enter(pool.Busy)
 			b.offer()

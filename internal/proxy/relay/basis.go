@@ -58,7 +58,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	w.tenure.Replayed(st, w.query, text, prepared, st.Unseen && !w.made.isPlain(st))
 	s.compareNames()
 	for name := range db.config.ChangedSince(w.basis.First().Settings) {
-		_, fromLogin := s.class.loginValue(name) // to which RESET returns
+		_, fromLogin := s.class.logins.Value(name) // to which RESET returns
 		own, _ := s.settings.Get(name)
 		if !outline.OnlyObserves(name) && !fromLogin && !s.startup.Has(name) && tenure.DependsOnServers(st, name, own, &w.delta, db.Analyzer(), s.unseen(st)) {
 			w.basis.Misread()

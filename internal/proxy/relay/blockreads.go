@@ -43,7 +43,7 @@ func (s *Session) mayDelegate() bool {
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
 	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any():
 	default:
-		return s.namesMeanTheSame() && w.reads.Away(r.now) < blockread.WithinIdleTimeout(blockread.LongestAway, s.timeout(control.IdleInBlockTimeout))
+		return s.namesMeanTheSame() && w.reads.Away(r.now) < blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout))
 	}
 	return false
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
@@ -82,11 +81,4 @@ func TestNewsOfTheCatalogIsAwaitedOnlyOnceTheOldLeaseIsOver(t *testing.T) {
 	w.fetchesStall = false
 	w.want("the answer once it knows", c.answer(), "")
 	w.want("the quote then", w.relay.catalogs.Quote(), uint64(2))
-}
-
-// databaseWith returns one that belongs to no relay.
-func databaseWith(a *effects.Analyzer) *database {
-	db := &database{Copy: new(catalog.Copy)}
-	db.StandIn(a)
-	return db
 }

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/lifecycle"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/warm"
@@ -54,15 +55,10 @@ type class struct {
 
 	names           custom.Class
 	samples         warm.Samples
-	logins          classLogins
-	private         *session.Settings        // the startup packet of its one session, if it is a private class
-	startup         session.Settings         // what its backends get of its sessions' startup packets
-	resetLate       []string                 // the settings from those that code has been refused for, so that others get them at once
-	takesRights     bool                     // see mayNeedRole
-	skipsTriggers   bool                     // some of its backends may have logged in with event triggers off
-	passedOn        [len(inheritable)]string // to its sessions
+	logins          login.Class
+	resetLate       []string // the settings from those that code has been refused for, so that others get them at once
+	takesRights     bool     // see mayNeedRole
 	snapshotDefault bool
-	greetings       map[uint64]greeting
 }
 
 // join adds a session to its class.
@@ -96,7 +92,8 @@ func (r *Relay) newClass(who Identity) *class {
 	}
 	db.classes++
 	who.member = true
-	c := &class{Identity: who, db: db, greetings: map[uint64]greeting{}}
+	c := &class{Identity: who, db: db}
+	c.logins = login.NewClass(c.User, &c.Outset)
 	c.Class, r.classes[classKey{who.User, who.Database, who.Profile}] = r.sched.NewClass(c), c
 	r.assignQuota(c)
 	return c

@@ -42,7 +42,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	case effects.Deallocate, effects.DeallocateAll:
 		return true, s.take(s.checkSnapshot(stmts)) && s.deallocate(q, st, more)
 	case effects.Listen, effects.Unlisten:
-		shares := s.hub == nil && !s.ownsLogin()
+		shares := s.hub == nil && !s.class.logins.Private()
 		return shares, shares && s.listen(q, st, more)
 	case effects.Savepoint, effects.Release, effects.RollbackTo:
 		if w.backendBlock.Wrapped() {

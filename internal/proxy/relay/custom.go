@@ -85,7 +85,7 @@ func (o *pooled) PinsRoutinely(stmts []effects.Statement) bool {
 }
 
 func (o *pooled) HasDefault(name string) bool {
-	_, has := o.class.defaultOf(name)
+	_, has := o.class.logins.DefaultOf(name)
 	return has
 }
 
@@ -96,7 +96,7 @@ func (o *pooled) Configured(name string) (int64, bool) {
 
 func (o *pooled) MayOpenPrimary() bool {
 	c := o.class
-	return (c.dials.PrimaryFailedAt() == 0 || o.r.now-c.dials.PrimaryFailedAt() >= time.Minute) && c.planLogin().obstacle == ""
+	return (c.dials.PrimaryFailedAt() == 0 || o.r.now-c.dials.PrimaryFailedAt() >= time.Minute) && c.obstacle() == ""
 }
 
 // movable reports whether the transaction may start over on another backend.

@@ -39,7 +39,7 @@ func (s *Session) delegate(read singleRead) {
 			startup: s.startup, settings: s.settings.Clone(), eager: *s.eagerSettings(), told: s.told, unknown: slices.Clone(s.unknown),
 		}
 	}
-	d.Begin(&r.delegates.Errands, r.now+blockread.Patience(s.timeout(control.IdleInBlockTimeout), s.timeout("statement_timeout")))
+	d.Begin(&r.delegates.Errands, r.now+blockread.Patience(s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout), s.class.logins.Timeout(&s.settings, "statement_timeout")))
 	d.read, d.waiting = read, s.park(forDelegate)
 	r.delegates.list = append(r.delegates.list, d)
 

@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"math"
-	"strconv"
-	"strings"
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
@@ -76,7 +73,7 @@ func (r *Relay) expire() {
 func (s *Session) outlastsBlock() bool {
 	w, now := s.w, s.r.now
 	passed := func(name string, since time.Duration) bool {
-		limit := s.timeout(name)
+		limit := s.class.logins.Timeout(&s.settings, name)
 		return limit > 0 && now-since >= limit && !w.delta.Settled(name)
 	}
 	switch {
@@ -112,42 +109,4 @@ func (s *Session) startBlockClock() {
 	if !s.w.journal.Verifying() {
 		s.w.blockAt = s.r.now
 	}
-}
-
-// idleTimeout is zero for a value that the server would refuse.
-func (s *Session) idleTimeout() time.Duration {
-	value, _ := s.settings.Get(control.IdleSessionTimeout)
-	if limit := parseTimeout(value); limit > 0 && limit <= math.MaxInt32*time.Millisecond {
-		return limit
-	}
-	return 0
-}
-
-// timeout returns the session's value of one of those in control.Outset.Timeouts.
-func (s *Session) timeout(name string) time.Duration {
-	value, has := s.settings.Get(name)
-	if !has {
-		if value, has = s.class.loginValue(name); !has {
-			value = s.class.logins.latest.Timeouts[name]
-		}
-	}
-	return parseTimeout(value)
-}
-
-// parseTimeout reads a setting whose base unit is milliseconds, or returns zero.
-func parseTimeout(value string) time.Duration {
-	if value == "" {
-		return 0
-	}
-	value = strings.TrimSpace(value)
-	if n, err := strconv.ParseInt(value, 0, 32); err == nil {
-		return time.Duration(n) * time.Millisecond
-	}
-	number := strings.TrimRight(value, "dhimnsu")
-	n, _ := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	return time.Duration(n * float64(timeUnits[value[len(number):]])).Round(time.Millisecond)
-}
-
-var timeUnits = map[string]time.Duration{
-	"": time.Millisecond, "us": time.Microsecond, "ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour,
 }

@@ -61,7 +61,7 @@ func (b *Backend) mayBeFollowed() bool {
 // skip that, and the follower would find the block open. It then costs the backend, and the follower a second run.
 func mayTimeOut(s *Session) bool {
 	const name = "statement_timeout"
-	limit := s.timeout(name)
+	limit := s.class.logins.Timeout(&s.settings, name)
 	return limit > 0 && limit < s.r.longWait() || s.w.delta.Has(session.Changed, name)
 }
 

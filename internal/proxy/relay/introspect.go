@@ -50,7 +50,7 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	case hidden&effects.Channels != 0 && s.listening.Any():
 		s.refuse(errHiddenChannels)
 		return false
-	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.ownsLogin() && !s.wantsPrimaryStatistics():
+	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.class.logins.Private() && !s.wantsPrimaryStatistics():
 		s.refuse(errHiddenSources)
 		return false
 	}

@@ -44,7 +44,7 @@ type lending struct {
 func (s *Session) met() effects.Needs {
 	kind, has := s.settings.Get(probe.PIDsSetting)
 	if !has {
-		kind, _ = s.class.defaultOf(probe.PIDsSetting)
+		kind, _ = s.class.logins.DefaultOf(probe.PIDsSetting)
 	}
 	if kind == "backend" {
 		return effects.ConstantNeeds&^aboutPIDs | introspective

@@ -1,51 +1,31 @@
 package relay
 
 import (
-	"maps"
-	"strings"
 	"time"
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/lifecycle"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
 
-// A server does not say which defaults it gave a backend. So a backend serves
-// only once two lookups, one on each side of its login, show that nothing
-// changed between them. Classes are also looked up now and then, so that the
-// first of the two is at hand, and so that idle sessions learn what befalls them.
-
 const (
-	lookupEvery = time.Second
 	mostLookups = 256 // of those, at a time
 	// obstaclePatience is how long sessions queue for the backends of a class that can have no more.
 	obstaclePatience = time.Second
 )
 
-// classLogins is what a class knows of how a backend would log in now.
-type classLogins struct {
-	latest   control.Outset
-	learntAt time.Duration
-	asking   bool             // a routine lookup is under way
-	known    route.Ticket     // taken after latest was read
-	at       control.Position // the answer to it
-	warnings loginWarnings    // of the newest backend
-}
-
-// backendLogin is how a backend logged in.
-type backendLogin struct {
-	plan
-	before  control.Outset // as read before it was dialled
-	proven  bool           // it stood until after the login
-	notices []byte         // that came with the login, if that is a client's
-}
-
 // hasOIDs is false on a server that has neither defaults nor renames, as the built-in one.
 func (c *class) hasOIDs() bool { return c.Outset.RoleOID != 0 }
+
+// obstacle says why no new backend can log in, or is empty.
+func (c *class) obstacle() string {
+	plan := c.logins.Plan(c.db.Analyzer())
+	return plan.Obstacle()
+}
 
 // lookUp has the class learn how things stand, and then calls done with that, or with nil.
 func (r *Relay) lookUp(c *class, done func(*control.Outset)) {
@@ -60,9 +40,8 @@ func (r *Relay) lookUp(c *class, done func(*control.Outset)) {
 }
 
 func (r *Relay) refresh(c *class) {
-	if l := &c.logins; !l.asking {
-		l.asking = true
-		r.lookUp(c, func(*control.Outset) { l.asking = false })
+	if c.logins.Ask() {
+		r.lookUp(c, func(*control.Outset) { c.logins.Answered() })
 	}
 }
 
@@ -71,10 +50,10 @@ func (r *Relay) refreshClasses() {
 	if r.now < r.nextLookups || !r.serving() {
 		return
 	}
-	r.nextLookups = r.now + lookupEvery
+	r.nextLookups = r.now + login.LookupEvery
 	left := mostLookups
 	for _, c := range r.classes {
-		if c.hasOIDs() && c.sessions > 0 && r.now-c.logins.learntAt > lookupEvery/4 && left > 0 {
+		if c.sessions > 0 && c.logins.Due(r.now) && left > 0 {
 			left--
 			r.refresh(c)
 		}
@@ -83,25 +62,15 @@ func (r *Relay) refreshClasses() {
 
 // learn takes a lookup of the class's role and database.
 func (r *Relay) learn(c *class, now *control.Outset) {
-	l := &c.logins
-	switch l.learntAt = r.now; {
-	case now.DatabaseOID != c.Outset.DatabaseOID:
+	switch c.logins.Learn(now, r.now, &r.frontier) {
+	case login.DatabaseGone:
 		gone := failure.New(failure.CodeAdminShutdown, `terminating connection because database "%s" has been dropped or renamed`, c.Database)
 		r.endClass(c, failure.WithSeverity(wire.SeverityFatal, gone), true)
 		return
-	case now.RoleOID != c.Outset.RoleOID:
+	case login.RoleGone:
 		r.endClass(c, failure.StateLost(replay.LoginRevoked, "its role has been dropped"), false)
 		return
-	}
-	was, stood := l.latest, l.latest.StoodUntil(now)
-	if c.Outset.Version == 0 {
-		c.Outset = *now // its sessions came from a process that did not hand their defaults over
-	}
-	if l.latest = *now; !stood {
-		l.known, l.at = r.frontier.Ticket(), control.Position{}
-	}
-	c.skipsTriggers = c.skipsTriggers || now.LoginTrigger && now.MaySkipTriggers && c.private == nil
-	if !stood || !maps.Equal(was.Timeouts, now.Timeouts) {
+	case login.Bequests:
 		r.passOn(c)
 	}
 	r.dropReloaded(c)
@@ -109,12 +78,9 @@ func (r *Relay) learn(c *class, now *control.Outset) {
 
 // dropReloaded gives up backends whose startup packets hold a value of the server's that a reload has changed.
 func (r *Relay) dropReloaded(c *class) {
-	for _, d := range c.logins.latest.Defaults {
-		if _, own := c.defaultOf(d.Name); own || !d.HasWithout || c.private != nil || c.startup.Has(d.Name) || d.Name == eventTriggers {
-			continue
-		}
+	for name, now := range c.logins.ServersValues {
 		for _, b := range snapshot(r.backends) {
-			if value, has := b.login.packet.Get(d.Name); b.class == c && has && value != string(d.Without) {
+			if value, has := b.login.Packet().Get(name); b.class == c && has && value != now {
 				b.reuse.Taint()
 				if b.State != pool.Busy {
 					b.retire()
@@ -143,62 +109,37 @@ func (r *Relay) endClass(c *class, cause *wire.Error, all bool) {
 }
 
 // prepareLogin returns how a new backend is to log in to a node. If none can now, it sees to those who wait.
-func (r *Relay) prepareLogin(c *class, node string) (login backendLogin, who Identity, ok bool) {
-	login = backendLogin{plan: c.planLogin(), before: c.logins.latest, proven: !c.hasOIDs() || c.private != nil}
+func (r *Relay) prepareLogin(c *class, node string) (how login.Backend, who Identity, ok bool) {
+	how = c.logins.Begin(c.db.Analyzer())
 	switch primary := node == r.view.Primary; {
-	case c.private != nil && (!primary || c.Primary.First() == nil || c.Primary.Open() > 0): // a login that no client waits for would fire the trigger
-	case c.hasOIDs() && c.logins.latest.Version == 0:
+	case c.logins.Private() && (!primary || c.Primary.First() == nil || c.Primary.Open() > 0): // a login that no client waits for would fire the trigger
+	case c.logins.Unknown():
 		r.refresh(c)
-	case !primary && (login.obstacle != "" || !r.hasReplayedDefaults(c, node)):
-	case login.obstacle == "":
+	case !primary && (how.Obstacle() != "" || !c.logins.Replayed(node, r.view.Epoch, &r.frontier)):
+	case how.Obstacle() == "":
 		who = c.Identity
-		if who.Packet = login.packet; login.before.Renamed != "" {
-			who.User = login.before.Renamed
-		}
-		return login, who, true
+		who.Packet, who.User = *how.Packet(), how.User(c.User)
+		return how, who, true
 	case r.serving() && (c.Primary.Open() == 0 || c.Primary.First() != nil && r.now-max(c.Primary.First().Place, r.servingSince) > obstaclePatience):
-		c.turnAway(func(s *Session) { s.fail(failure.StateLost(replay.LoginRevoked, login.obstacle)) })
+		c.turnAway(func(s *Session) { s.fail(failure.StateLost(replay.LoginRevoked, how.Obstacle())) })
 	}
-	return login, who, false
-}
-
-// hasReplayedDefaults reports whether a standby has all that the class's latest lookup saw.
-func (r *Relay) hasReplayedDefaults(c *class, node string) bool {
-	l := &c.logins
-	if l.known == 0 {
-		return true
-	}
-	if l.at.Epoch != r.view.Epoch {
-		fresh, answered := r.frontier.FreshAt(l.known)
-		if !answered {
-			return false
-		}
-		l.at = control.Position{Epoch: r.view.Epoch, LSN: fresh}
-	}
-	replayed, _ := r.frontier.Replayed(node)
-	return replayed >= l.at.LSN
+	return how, who, false
 }
 
 // prove finds out whether a backend that has just logged in did so as planned. If not, another is tried.
 func (b *Backend) prove(g *Greeting) {
 	r, c := b.r, b.class
-	// A standby shows a commit before the primary does, so the lookups may miss what it had.
-	if g.RoleOID != c.Outset.RoleOID || g.DatabaseOID != c.Outset.DatabaseOID || b.replica && g.Rows != b.login.before.Rows {
+	if !c.logins.Admit(&b.login, login.Arrival{RoleOID: g.RoleOID, DatabaseOID: g.DatabaseOID, Replica: b.replica, Rows: g.Rows, Notices: g.Notices}) {
 		b.Node.Rest(r.now + lifecycle.DialRetry)
 		b.retire()
 		r.refresh(c)
 		return
 	}
-	if c.private != nil {
-		b.login.notices = g.Notices
-	} else {
-		c.logins.warnings = warningsIn(g.Notices, b.login.before.Version)
-	}
-	if b.login.proven {
+	if b.login.Proven() {
 		return
 	}
 	r.lookUp(c, func(after *control.Outset) {
-		if b.login.proven = after != nil && b.login.before.StoodUntil(after); b.login.proven {
+		if b.login.Prove(after) {
 			r.confirmBackends()
 		} else {
 			b.retire()
@@ -218,10 +159,9 @@ func (b *Backend) refused(refusal *wire.Error) {
 			}
 		})
 	}
-	// The server takes a bad value in a default with a warning, and refuses one in a packet.
-	lasting := refusesLogin(refusal.Code) || b.login.packet.Len() > 0 && refusesSetting(refusal.Code)
+	lasting := b.login.Lasts(refusal.Code)
 	switch {
-	case c.private != nil:
+	case c.logins.Private():
 		if refusal.Code != failure.CodeNoPrimary && refusal.Code != failure.CodeAdminShutdown && refusal.Code != failure.CodeCrashShutdown {
 			endAfterPanic() // a trigger may raise anything
 		}
@@ -231,18 +171,9 @@ func (b *Backend) refused(refusal *wire.Error) {
 		}
 	case refusal.Code != failure.CodeNoPrimary:
 		r.lookUp(c, func(after *control.Outset) {
-			if lasting && p.Open() == 0 && after != nil && after.Renamed == b.login.before.Renamed && after.Rows == b.login.before.Rows {
+			if lasting && p.Open() == 0 && b.login.StillPlanned(after) {
 				endAfterPanic()
 			}
 		})
 	}
-}
-
-// refusesLogin reports whether an error is about who logs in, and so will not pass.
-func refusesLogin(code string) bool {
-	return strings.HasPrefix(code, "28") || code == "3D000" || code == "42501" || code == "55000"
-}
-
-func refusesSetting(code string) bool {
-	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42") || code == failure.CodeUnsupported
 }

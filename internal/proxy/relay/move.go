@@ -108,7 +108,7 @@ func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, at
 		c.db.StandIn(outdated)
 	}
 	r.sessions[s.key] = s
-	s.inherit(c.bequest)
+	s.inherit()
 	return s, nil
 }
 

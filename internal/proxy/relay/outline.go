@@ -32,7 +32,7 @@ func (o *source) Skips(st *effects.Statement) bool      { return o.w.skips(st) }
 func (o *source) Running() []byte                       { return o.w.running() }
 func (o *source) Lexing() effects.Lexing                { return (*Session)(o).reported().Lexing }
 func (o *source) Movable() bool                         { return (*Session)(o).movable() }
-func (o *source) LoginValue(name string) (string, bool) { return o.class.loginValue(name) }
+func (o *source) LoginValue(name string) (string, bool) { return o.class.logins.Value(name) }
 
 func (o *source) Prepared(name string) []effects.Statement {
 	return (*Session)(o).executes(&effects.Statement{Kind: effects.Execute, Name: name})
@@ -54,7 +54,7 @@ func (o *serving) describe(r *reuse.Request) {
 	r.First, r.Server, r.Unreported = w.first, o, w.unreported
 }
 
-func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.planLogin().obstacle == "" }
+func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.obstacle() == "" }
 func (o *serving) MayStartOver() bool { return (*Session)(o).mayStartOver() }
 func (o *serving) Computed() []string { return o.w.doubts.Computed() }
 

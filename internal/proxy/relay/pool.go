@@ -235,7 +235,7 @@ func (r *Relay) aboutToPin() (n int) {
 func (s *Session) tendRescue() {
 	r, req := s.r, &s.w.request
 	if r.now-s.w.since >= placing.RescueAfter && !req.Rescues && req.Line == &s.class.Primary && s.isClients() &&
-		placing.Rescues(s.w.first, s.w.HasBlock(), s.told == nil && !s.ownsLogin(), r.sched.WaitsForLocks()) {
+		placing.Rescues(s.w.first, s.w.HasBlock(), s.told == nil && !s.class.logins.Private(), r.sched.WaitsForLocks()) {
 		req.Cancel()
 		req.Urgent, req.Rescues, req.Picky = true, true, false
 		r.sched.Enqueue(req, r.now)

@@ -20,7 +20,7 @@ var (
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, needed, soiled := s.backend, s.neededSettings(stmts, bind), s.backend.Fit(s) >= reuse.Reset
-	soiled = soiled || s.told == nil && s.pin == 0 && !s.ownsLogin() && (s.needsRights() || s.w.loginDenials > 0)
+	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (s.needsRights() || s.w.loginDenials > 0)
 	if b.reuse.BeginTransaction(); soiled {
 		b.settings, b.schemas = session.Settings{}, 0
 		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)

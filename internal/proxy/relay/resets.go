@@ -22,7 +22,7 @@ import (
 // keepsStartup reports whether statements may be sent. If not, the step must run again or the request has failed.
 func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	w := s.w
-	if s.startup.Len() == 0 || w.Status() == wire.Failed || s.ownsLogin() {
+	if s.startup.Len() == 0 || w.Status() == wire.Failed || s.class.logins.Private() {
 		return true
 	}
 	if len(stmts) == 1 && stmts[0].IsSet && stmts[0].Flags&effects.ResetsAll != 0 && !s.mayResetAll() {
@@ -32,7 +32,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	sure := ""
 	s.eachReset(stmts, bind, func(name string, surely bool) {
 		value, has := s.startup.Get(name)
-		if login, given := s.class.loginValue(name); !has || given && login == value || name == control.IdleSessionTimeout ||
+		if login, given := s.class.logins.Value(name); !has || given && login == value || name == control.IdleSessionTimeout ||
 			!surely && name == "application_name" { // which would give each client a pool
 			return
 		}
@@ -41,7 +41,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		}
 	})
 	for _, name := range s.class.resetLate {
-		if (!w.started || !w.snapshotTaken) && s.startup.Has(name) && !s.class.startup.Has(name) { // a Parse may have begun the attempt
+		if (!w.started || !w.snapshotTaken) && s.startup.Has(name) && !s.class.logins.Startup().Has(name) { // a Parse may have begun the attempt
 			names = append(names, name)
 		}
 	}
@@ -138,22 +138,22 @@ func (s *Session) mayResetAll() bool {
 }
 
 func (s *Session) logsInWith(name, value string) bool {
-	login, has := s.class.startup.Get(name)
+	login, has := s.class.logins.Startup().Get(name)
 	return has && login == value
 }
 
 // joinWithStartup moves the session to the class whose backends also log in with its values for these settings.
 func (s *Session) joinWithStartup(names []string) {
 	r, old := s.r, s.class
-	packet := s.startup.Only(func(name string) bool { return old.startup.Has(name) || slices.Contains(names, name) })
+	packet := s.startup.Only(func(name string) bool { return old.logins.Startup().Has(name) || slices.Contains(names, name) })
 	who := old.Identity
 	who.Profile += fmt.Sprintf(" %q", maps.Collect(packet.All()))
 	c := r.classes[classKey{who.User, who.Database, who.Profile}]
 	if c == nil {
 		c = r.newClass(who)
 		// Another process, which is handed only the Profile, must put the session back with the others.
-		c.Profile, c.startup, c.logins = old.Profile, packet, classLogins{latest: old.logins.latest, known: r.frontier.Ticket()}
-		c.passedOn, c.snapshotDefault = old.passedOn, old.snapshotDefault
+		c.logins.Branch(&old.logins, packet, r.frontier.Ticket())
+		c.Profile, c.snapshotDefault = old.Profile, old.snapshotDefault
 	}
 	c.Credentials = old.Credentials
 	c.sessions++

@@ -72,7 +72,7 @@ func (s *Session) putsOffCheck() bool {
 		s.promptChecks--
 		return false
 	}
-	_, withoutTrigger := s.class.loginValue("holdfast.event_trigger")
+	_, withoutTrigger := s.class.logins.Value("holdfast.event_trigger")
 	if w.HasBlock() && !w.history.Recovered() && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.Watched() && !withoutTrigger && !s.differsInSettings() {
 		w.own |= putOffCheck

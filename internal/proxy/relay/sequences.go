@@ -261,7 +261,7 @@ func (s *Session) leadsTo(path, schema string) bool {
 	if strings.Contains(path, "$user") {
 		role, has := s.settings.Get("role")
 		if !has {
-			role, _ = s.class.loginValue("role")
+			role, _ = s.class.logins.Value("role")
 		}
 		user, _ := s.settings.Get("session_authorization")
 		if strings.EqualFold(role, schema) || strings.EqualFold(user, schema) || strings.EqualFold(s.class.User, schema) {
@@ -284,7 +284,7 @@ func setsPath(st *effects.Statement) bool {
 func (s *Session) searchPath() string {
 	path, has := s.settings.Get("search_path")
 	if !has {
-		path, _ = s.class.loginValue("search_path")
+		path, _ = s.class.logins.Value("search_path")
 	}
 	return path
 }

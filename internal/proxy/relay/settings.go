@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
@@ -17,7 +18,7 @@ import (
 // eagerSettings returns those that a backend must have for any statement.
 func (s *Session) eagerSettings() *eager.Settings {
 	if a := s.class.db.Analyzer(); s.eager.Analyzer != a {
-		s.eager.Of(&s.settings, a, s.idleTimeout())
+		s.eager.Of(&s.settings, a, login.IdleTimeout(&s.settings))
 	}
 	return &s.eager
 }

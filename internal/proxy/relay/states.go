@@ -102,7 +102,7 @@ func (r *Relay) dial(n *pool.Node) {
 	c := n.Class.Owner.(*class)
 	node, known := r.node(n.Name)
 	login, who, ok := r.prepareLogin(c, n.Name)
-	if !ok && login.obstacle != "" {
+	if !ok && login.Obstacle() != "" {
 		n.Bar(r.now + lifecycle.DialRetry)
 		return
 	}

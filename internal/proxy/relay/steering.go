@@ -73,18 +73,19 @@ func (s *Session) sight() string {
 	if s.pin == session.Unnamed || w.doubts.Opaque() || w.doubts.Blind() || w.typed {
 		return ""
 	}
-	login, known := s.class.loginValue("search_path")
+	login, known := s.class.logins.Value("search_path")
 	if hash := db.config.Values()["search_path"]; !known && hash == defaultPathHash {
 		login, known = defaultPath, true
 	} else if !known {
 		login, known = db.Analyzer().ServerPath(hash)
 	}
-	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, s.class.logins.latest.Renamed, login, s.searchPath(), w.spelt}
+	_, renamed := s.class.logins.User()
+	words := []string{effects.LoggedIn(s.class.Outset.RoleOID), s.class.User, renamed, login, s.searchPath(), w.spelt}
 	otherRole := slices.ContainsFunc(outline.Identity[:], s.settings.Has)
 	if otherRole || w.delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
 	}
-	loginRole, _ := s.class.loginValue("role")
+	loginRole, _ := s.class.logins.Value("role")
 	if otherRole = otherRole || w.becomes || loginRole != "" && loginRole != "none"; otherRole {
 		words = append(words, effects.OtherRole)
 	}
@@ -93,7 +94,7 @@ func (s *Session) sight() string {
 	}
 	for _, name := range outline.Identity {
 		own, _ := s.settings.Get(name)
-		first, _ := s.class.loginValue(name)
+		first, _ := s.class.logins.Value(name)
 		words = append(words, own, first)
 	}
 	if s.pin&session.TemporaryObjects != 0 || w.flags&effects.Defines == effects.Defines {

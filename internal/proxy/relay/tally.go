@@ -82,7 +82,7 @@ func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
 func (s *Session) wantsPrimaryStatistics() bool {
 	value, has := s.settings.Get(probe.StatisticsSetting)
 	if !has {
-		value, _ = s.class.loginValue(probe.StatisticsSetting)
+		value, _ = s.class.logins.Value(probe.StatisticsSetting)
 	}
 	return value == "primary"
 }

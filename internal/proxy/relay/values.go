@@ -103,7 +103,7 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 // knownPath returns the session's search path, with $user spelled out if it can be. It is empty if it is not known.
 func (s *Session) knownPath() string {
 	w, path := s.w, s.class.db.orDefaultPath(s.searchPath())
-	_, hasRole := s.class.loginValue("role")
+	_, hasRole := s.class.logins.Value("role")
 	switch {
 	case w.delta.Touches(outline.IsPath) || s.mayHaveOwnObjects():
 		return ""
