@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"holdfast/internal/proxy/handover"
-	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 )
 
 // ordersSocket is the name under which a successor is offered, among the listeners, a channel for its
@@ -28,7 +28,7 @@ func (d *predecessor) join(end *os.File) (err error) {
 }
 
 // order waits for the outcome, however long that takes. A process that has ended has no sessions.
-func (d *predecessor) order(o relay.Order) (out relay.Outcome) {
+func (d *predecessor) order(o oversight.Order) (out oversight.Outcome) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.channel == nil {
@@ -45,16 +45,16 @@ func (d *predecessor) order(o relay.Order) (out relay.Outcome) {
 	return out
 }
 
-func (o operator) OrderOld(ctx context.Context, order relay.Order) (relay.Outcome, error) {
+func (o operator) OrderOld(ctx context.Context, order oversight.Order) (oversight.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	done := make(chan relay.Outcome, 1)
+	done := make(chan oversight.Outcome, 1)
 	go func() { done <- o.p.predecessor.order(order) }()
 	select {
 	case out := <-done:
 		return out, nil
 	case <-ctx.Done():
-		return relay.Outcome{}, errors.New("the process from before the upgrade does not answer")
+		return oversight.Outcome{}, errors.New("the process from before the upgrade does not answer")
 	}
 }
 
@@ -62,14 +62,14 @@ func (o operator) OrderOld(ctx context.Context, order relay.Order) (relay.Outcom
 // Those go first, since sessions move the other way.
 func (p *Proxy) obey(successor *handover.Channel) {
 	defer successor.Close()
-	carryOut := func(o relay.Order) relay.Outcome {
+	carryOut := func(o oversight.Order) oversight.Outcome {
 		earlier := p.predecessor.order(o)
-		own := onLoop(p, func() relay.Outcome { return p.relay.Obey(o) })
-		return relay.Outcome{Busy: earlier.Busy + own.Busy, Clients: append(earlier.Clients, own.Clients...)}
+		own := onLoop(p, func() oversight.Outcome { return p.relay.Obey(o) })
+		return oversight.Outcome{Busy: earlier.Busy + own.Busy, Clients: append(earlier.Clients, own.Clients...)}
 	}
-	defer carryOut(relay.Order{Resume: true}) // nobody is left to undo a pause
+	defer carryOut(oversight.Order{Resume: true}) // nobody is left to undo a pause
 	for {
-		var o relay.Order
+		var o oversight.Order
 		if _, err := successor.Receive(&o); err != nil || successor.Send(carryOut(o)) != nil {
 			return
 		}

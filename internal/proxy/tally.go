@@ -6,14 +6,14 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/shared/control"
 )
 
 // absentTimeout is the wait for a standby that serves no reads at present, and most likely is down.
 const absentTimeout = time.Second
 
-func (w world) Tally(standbys []relay.Standby, request control.TallyRequest, done func(sum string, failures []error)) {
+func (w world) Tally(standbys []tally.Standby, request control.TallyRequest, done func(sum string, failures []error)) {
 	w.call(callTimeout, func(ctx context.Context) func() {
 		tallies, failures := make([]control.Tally, len(standbys)), make([]error, len(standbys))
 		var calls sync.WaitGroup

@@ -16,6 +16,7 @@ import (
 
 	"holdfast/internal/proxy/admin/console"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
@@ -32,7 +33,7 @@ type Proxy interface {
 	// ctx ends or the proxy has stopped, and f may then still run.
 	Inspect(ctx context.Context, f func(*relay.Relay)) error
 	// OrderOld passes an order to the processes that upgrades have left with sessions, if there are any.
-	OrderOld(ctx context.Context, o relay.Order) (relay.Outcome, error)
+	OrderOld(ctx context.Context, o oversight.Order) (oversight.Outcome, error)
 	Status(ctx context.Context) (control.Status, error)
 	Role(ctx context.Context, user, database string) (control.Role, error)
 	// Reload reads the configuration file again.
@@ -137,14 +138,14 @@ func inspect[T any](ctx context.Context, p Proxy, f func(*relay.Relay) T) (value
 	return <-result, nil
 }
 
-func (a *Admin) snapshot(ctx context.Context) (relay.Snapshot, error) {
+func (a *Admin) snapshot(ctx context.Context) (oversight.Snapshot, error) {
 	s, err := inspect(ctx, a.proxy, (*relay.Relay).Snapshot)
 	s.Closing = a.proxy.Draining()
 	return s, err
 }
 
 // state names what the proxy does with a new transaction.
-func state(s *relay.Snapshot) string {
+func state(s *oversight.Snapshot) string {
 	switch {
 	case s.Closing:
 		return "draining"

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/proxy/admin/console"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 )
 
 const (
@@ -57,7 +58,7 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 // since these commands must work without a primary.
 func (a *Admin) checkDatabase(ctx context.Context, database string) error {
 	s, err := a.snapshot(ctx)
-	if err != nil || database == "" || slices.ContainsFunc(s.Pools, func(p relay.PoolInfo) bool { return p.Database == database }) {
+	if err != nil || database == "" || slices.ContainsFunc(s.Pools, func(p oversight.PoolInfo) bool { return p.Database == database }) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerLimit)
@@ -72,7 +73,7 @@ func (a *Admin) kill(ctx context.Context, database string) error {
 	if err := a.checkDatabase(ctx, database); err != nil {
 		return err
 	}
-	_, err := a.proxy.OrderOld(ctx, relay.Order{Kill: true, Database: database}) // first, since its sessions move here
+	_, err := a.proxy.OrderOld(ctx, oversight.Order{Kill: true, Database: database}) // first, since its sessions move here
 	return errors.Join(err, a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) }))
 }
 
@@ -84,7 +85,7 @@ func (a *Admin) pause(ctx context.Context, database string) error {
 		return err
 	}
 	for deadline := time.Now().Add(pauseLimit); ; time.Sleep(pausePoll) {
-		old, err := a.proxy.OrderOld(ctx, relay.Order{Database: database})
+		old, err := a.proxy.OrderOld(ctx, oversight.Order{Database: database})
 		if err != nil {
 			return err
 		}
@@ -114,14 +115,14 @@ func (a *Admin) beginPause(ctx context.Context, database string) error {
 	} else if !paused {
 		return console.Errorf("55000", "the proxy is being upgraded, and its new process would not be paused; connect again when that is done")
 	}
-	_, err := a.proxy.OrderOld(ctx, relay.Order{Pause: true, Database: database})
+	_, err := a.proxy.OrderOld(ctx, oversight.Order{Pause: true, Database: database})
 	return err
 }
 
 func (a *Admin) resume(ctx context.Context, database string) error {
 	a.pausing.Lock()
 	defer a.pausing.Unlock()
-	_, oldErr := a.proxy.OrderOld(ctx, relay.Order{Resume: true, Database: database})
+	_, oldErr := a.proxy.OrderOld(ctx, oversight.Order{Resume: true, Database: database})
 	paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
 		r.Resume(database)
 		return r.Paused(database)

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/shared/commitmode"
 	"holdfast/internal/shared/control"
 )
@@ -47,7 +47,7 @@ func flag(b bool) float64 {
 	return 0
 }
 
-type snapshot = relay.Snapshot
+type snapshot = oversight.Snapshot
 
 func perPool(name, help string, read func(poolRow) float64) metric[snapshot] {
 	return metric[snapshot]{name, "database user", help, func(s *snapshot, e emit) {
@@ -144,7 +144,7 @@ var proxyMetrics = []metric[snapshot]{
 		}
 	}},
 	{"failures_total", "sqlstate cause", "Each 40001, 08007 and ended session that the proxy caused.", func(s *snapshot, e emit) {
-		byLabels := func(a, b relay.Failure) int {
+		byLabels := func(a, b oversight.Failure) int {
 			return cmp.Or(cmp.Compare(a.Code, b.Code), cmp.Compare(a.Cause, b.Cause))
 		}
 		for _, f := range slices.SortedFunc(maps.Keys(s.Counters.Failures), byLabels) {
@@ -227,12 +227,12 @@ const latencyName = metricPrefix + "request_duration_seconds"
 
 var latencyDesc = prometheus.NewDesc(latencyName, "From a request's first message to its ReadyForQuery, waits included.", nil, nil)
 
-func latency(h *relay.Histogram) prometheus.Metric {
+func latency(h *oversight.Histogram) prometheus.Metric {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i, n := range h.Buckets {
 		if count += n; i < len(h.Buckets)-1 {
-			buckets[(relay.FirstBucket << i).Seconds()] = count
+			buckets[(oversight.FirstBucket << i).Seconds()] = count
 		}
 	}
 	return prometheus.MustNewConstHistogram(latencyDesc, count, h.Sum.Seconds(), buckets)

@@ -9,6 +9,7 @@ import (
 
 	"holdfast/internal/proxy/admin/console"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 )
@@ -113,7 +114,7 @@ type unreplayableRow struct {
 
 func (a *Admin) views() []console.Command {
 	return []console.Command{
-		console.View("SHOW STATE", "What this proxy does with a new transaction", ofProxy(a, func(s *relay.Snapshot) []stateRow {
+		console.View("SHOW STATE", "What this proxy does with a new transaction", ofProxy(a, func(s *oversight.Snapshot) []stateRow {
 			return []stateRow{{a.name, state(s), s.View.Epoch, s.View.Primary, s.View.Share}}
 		})),
 		console.View("SHOW POOLS", "Clients and server connections, by database and user", ofProxy(a, pools)),
@@ -140,7 +141,7 @@ func (a *Admin) views() []console.Command {
 	}
 }
 
-func ofProxy[T any](a *Admin, rows func(*relay.Snapshot) []T) func(context.Context) ([]T, error) {
+func ofProxy[T any](a *Admin, rows func(*oversight.Snapshot) []T) func(context.Context) ([]T, error) {
 	return func(ctx context.Context) ([]T, error) {
 		s, err := a.snapshot(ctx)
 		return rows(&s), err
@@ -155,9 +156,9 @@ func ofCluster[T any](a *Admin, rows func(*control.Status) []T) func(context.Con
 }
 
 // pools has one row for each database and user, whichever nodes they use.
-func pools(s *relay.Snapshot) []poolRow {
+func pools(s *oversight.Snapshot) []poolRow {
 	rows := []poolRow{}
-	slices.SortFunc(s.Pools, func(a, b relay.PoolInfo) int {
+	slices.SortFunc(s.Pools, func(a, b oversight.PoolInfo) int {
 		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.User, b.User))
 	})
 	for _, p := range s.Pools {
@@ -177,7 +178,7 @@ func pools(s *relay.Snapshot) []poolRow {
 }
 
 func (a *Admin) clients(ctx context.Context) ([]clientRow, error) {
-	old, err := a.proxy.OrderOld(ctx, relay.Order{List: true})
+	old, err := a.proxy.OrderOld(ctx, oversight.Order{List: true})
 	if err != nil {
 		return nil, err
 	}
@@ -191,20 +192,20 @@ func (a *Admin) clients(ctx context.Context) ([]clientRow, error) {
 			clients = append(clients, c)
 		}
 	}
-	slices.SortFunc(clients, func(a, b relay.ClientInfo) int { return cmp.Compare(b.Age, a.Age) })
-	return mapped(clients, func(c relay.ClientInfo) clientRow { return clientRow(c) }), err
+	slices.SortFunc(clients, func(a, b oversight.ClientInfo) int { return cmp.Compare(b.Age, a.Age) })
+	return mapped(clients, func(c oversight.ClientInfo) clientRow { return clientRow(c) }), err
 }
 
-func servers(s *relay.Snapshot) []serverRow {
-	slices.SortFunc(s.Backends, func(a, b relay.BackendInfo) int {
+func servers(s *oversight.Snapshot) []serverRow {
+	slices.SortFunc(s.Backends, func(a, b oversight.BackendInfo) int {
 		return cmp.Or(strings.Compare(a.Node, b.Node), cmp.Compare(a.PID, b.PID))
 	})
-	return mapped(s.Backends, func(b relay.BackendInfo) serverRow {
+	return mapped(s.Backends, func(b oversight.BackendInfo) serverRow {
 		return serverRow{b.Node, b.PID, b.User, b.Database, b.State, b.For, b.Sessions, b.Statements}
 	})
 }
 
-func stats(s *relay.Snapshot) (rows []statRow) {
+func stats(s *oversight.Snapshot) (rows []statRow) {
 	for _, m := range proxyMetrics {
 		if strings.HasSuffix(m.name, "_total") {
 			m.read(s, func(value float64, labels ...string) {
@@ -216,11 +217,11 @@ func stats(s *relay.Snapshot) (rows []statRow) {
 	return rows
 }
 
-func unreplayable(s *relay.Snapshot) []unreplayableRow {
-	slices.SortFunc(s.Unreplayable, func(a, b relay.Unreplayable) int {
+func unreplayable(s *oversight.Snapshot) []unreplayableRow {
+	slices.SortFunc(s.Unreplayable, func(a, b oversight.Unreplayable) int {
 		return cmp.Or(cmp.Compare(b.Count, a.Count), strings.Compare(a.Shape, b.Shape))
 	})
-	return mapped(s.Unreplayable, func(u relay.Unreplayable) unreplayableRow {
+	return mapped(s.Unreplayable, func(u oversight.Unreplayable) unreplayableRow {
 		hundredths := 10_000 * u.Count / max(s.Counters.Transactions, u.Count)
 		return unreplayableRow{u.Count, float64(hundredths) / 100, u.Reason, u.Shape, u.Database}
 	})

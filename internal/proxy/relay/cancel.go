@@ -10,7 +10,6 @@ import (
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 // Cancel interrupts the statement of the session that has this key, and
@@ -21,7 +20,7 @@ func (r *Relay) Cancel(key control.CancelKey) bool { return r.CancelBegunBy(key,
 func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	s := r.sessions[key] // by a seeded hash of all of it, so timing gives no part away
 	if s == nil {
-		r.keeping.early.add(key, by)
+		r.keeping.early.Add(key, by)
 		return false
 	}
 	if s.w != nil && s.kept.Heir().TrulyBegan(&s.w.clock) > by {
@@ -43,33 +42,8 @@ func (r *Relay) LinkOf(key control.CancelKey) Link {
 	return nil
 }
 
-// earlyCancels is the latest that found no session, and when they came. Theirs may be on its way from another worker.
-type earlyCancels struct {
-	newer, older map[control.CancelKey]time.Duration
-}
-
-func (c *earlyCancels) add(key control.CancelKey, by time.Duration) {
-	const generation = 4096
-	if earlier, came := c.take(key); came {
-		by = max(by, earlier)
-	}
-	if c.newer == nil || len(c.newer) == generation {
-		c.newer, c.older = map[control.CancelKey]time.Duration{}, c.newer
-	}
-	c.newer[key] = by
-}
-
-func (c *earlyCancels) take(key control.CancelKey) (by time.Duration, came bool) {
-	if by, came = c.newer[key]; !came {
-		by, came = c.older[key]
-	}
-	delete(c.newer, key)
-	delete(c.older, key)
-	return by, came
-}
-
 func (s *Session) takeEarlyCancel() {
-	if by, came := s.r.keeping.early.take(s.key); came {
+	if by, came := s.r.keeping.early.Take(s.key); came {
 		s.r.CancelBegunBy(s.key, by)
 	}
 }
@@ -139,19 +113,6 @@ func (s *Session) stoppedByCancel() bool {
 		s.refuse(failure.Canceled)
 	}
 	return true
-}
-
-// onlyCancelled reports whether replies end in a cancel and show nothing of the data.
-func onlyCancelled(replies []byte) bool {
-	for msg := range wire.Messages(replies) {
-		switch replies = replies[len(msg):]; msg[0] {
-		case wire.ErrorResponse:
-			return len(replies) == 0 && string(wire.Field(msg, 'C')) == failure.CodeCanceled
-		case wire.DataRow, wire.CopyData, wire.CommandComplete, wire.NoticeResponse:
-			return false
-		}
-	}
-	return false
 }
 
 // signal cancels the backend's statement, unless that is a commit.

@@ -1,11 +1,9 @@
 package relay
 
 import (
-	"net/netip"
-	"strings"
 	"time"
-	"unicode/utf8"
 
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -19,7 +17,7 @@ func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.A
 	r.now = r.world.Now()
 	a := control.Answer{
 		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movedAt != 0 && r.now-r.movedAt < transit,
-		Claimed: q.Claimant != "" && q.Claimant != r.claimant && r.numbering.claims(q.From),
+		Claimed: r.numbering.Contests(&q),
 	}
 	if a.Clients = r.countClients(q.Clients); q.Spare != nil {
 		r.closeSpare(q.Spare)
@@ -71,30 +69,16 @@ func (b *Backend) owner() control.Owner {
 
 // activity stands for the session's row in pg_stat_activity, where no backend of the primary has a better one.
 func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
-	at := func(d time.Duration) time.Time { return origin.Add(d).UTC().Truncate(time.Microsecond) }
-	a := control.Activity{PID: s.key.PID, User: s.class.User, Database: s.class.Database, Application: s.told.Get("application_name")}
-	if address, err := netip.ParseAddrPort(s.address); err == nil {
-		a.Client.Addr, a.Client.Port = address.Addr().WithZone("").String(), address.Port()
-	}
-	a.Client.Start = at(s.since)
-	w, state := s.w, &a.State
+	w := s.w
+	shown := standin.Session{PID: s.key.PID, User: s.class.User, Database: s.class.Database, Application: s.told.Get("application_name"), Address: s.address, Since: s.since}
 	if w != nil && s.request.UnderWay() {
-		state.State, state.Query, state.Start = "active", printable(w.running(), ascii), at(max(w.clock.Began(), s.since))
-		state.Change, state.Transaction = state.Start, state.Start
-		return a
+		shown.Active, shown.Query, shown.Changed = true, w.running(), max(w.clock.Began(), s.since)
+	} else if shown.Changed = s.kept.IdleFrom(max(s.readyAt, s.since)); w != nil {
+		if shown.Status, shown.Query = w.Status(), w.lastQuery; w.executing != nil {
+			shown.Query = w.executing.Written()
+		}
 	}
-	state.State, state.Change, state.WaitType, state.Wait = "idle", at(s.kept.IdleFrom(max(s.readyAt, s.since))), "Client", "ClientRead"
-	if w != nil && w.executing != nil {
-		state.Query = printable(w.executing.Written(), ascii)
-	} else if w != nil {
-		state.Query = printable(w.lastQuery, ascii)
-	}
-	if w != nil && w.Status() == wire.InBlock {
-		state.State, state.Transaction = "idle in transaction", state.Change
-	} else if w != nil && w.Status() == wire.Failed {
-		state.State = "idle in transaction (aborted)"
-	}
-	return a
+	return shown.Row(origin, ascii)
 }
 
 // running returns the text of the request that is under way, as far as it is known.
@@ -114,19 +98,23 @@ func (w *work) running() []byte {
 func (w *work) keepQuery() {
 	if w.executing = nil; w.readyStatus() != wire.Idle {
 		text := w.Script.Text()
-		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), longestQuery)]...)
+		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), standin.LongestQuery)]...)
 	}
 }
 
-// longestQuery is where the server cuts the text of one.
-const longestQuery = 1023
+func (r *Relay) newKey() control.CancelKey {
+	return r.numbering.NewKey(r.cfg.DrawPID, r.claimPIDs, func(key control.CancelKey) bool { return r.sessions[key] != nil })
+}
 
-// printable cuts a client's text, and leaves in it only what the asker's database can hold.
-func printable(text []byte, ascii bool) string {
-	return strings.Map(func(c rune) rune {
-		if c == 0 || c == utf8.RuneError || ascii && c >= utf8.RuneSelf {
-			return '?'
+// claimPIDs has the coming block of PIDs checked.
+func (r *Relay) claimPIDs() {
+	claim := r.numbering.Claim(r.cfg.DrawPID, r.now, r.view.Epoch != 0)
+	if claim == nil {
+		return
+	}
+	r.world.Census(claim.Question, func(c *control.Census, err error) {
+		if r.now = r.world.Now(); r.numbering.Answered(claim, r.cfg.DrawPID, r.now, c, err) {
+			r.claimPIDs()
 		}
-		return c
-	}, string(text[:min(len(text), longestQuery)]))
+	})
 }

@@ -360,7 +360,7 @@ func (s *Session) acknowledge() {
 		return
 	}
 	if s.serves == nil {
-		r.counters.countOver(w)
+		r.countOver(w)
 	}
 	s.noteResultSize()
 	if w.commit.Token != 0 || w.commit.ByItself() {

@@ -36,7 +36,7 @@ func (s *Session) becameIdle() {
 	}
 	switch {
 	case s.request.UnderWay() || s.hub != nil:
-	case s.drained():
+	case s.r.orders.Drains(s.key):
 		s.end(failure.Shutdown)
 	case s.doom.Cause() != nil:
 		s.expireIn(doomDelay, s.doom.Cause())

@@ -4,15 +4,10 @@ import (
 	"cmp"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/wire"
 )
-
-// Failure is a kind of 40001, 08007 or ended session that the proxy causes.
-type Failure struct {
-	Code  string
-	Cause replay.Cause
-}
 
 // codeCauses are for the errors whose SQLSTATE says it all, some of which come from a server.
 var codeCauses = map[string]replay.Cause{
@@ -47,7 +42,7 @@ func (r *Relay) ReportFailure(e *wire.Error, who ...any) {
 		message = "session ended"
 	}
 	increment(&r.counters.Errors, e.Code)
-	increment(&r.counters.Failures, Failure{e.Code, cause})
+	increment(&r.counters.Failures, oversight.Failure{Code: e.Code, Cause: cause})
 	r.log.Info(message, append([]any{"sqlstate", e.Code, "cause", string(cause)}, who...)...)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/replay"
 )
 
@@ -19,10 +20,10 @@ func (w *simulation) keepLog() *bytes.Buffer {
 	return &log
 }
 
-func wantOneFailure(t *testing.T, w *simulation, log *bytes.Buffer, f Failure) {
+func wantOneFailure(t *testing.T, w *simulation, log *bytes.Buffer, f oversight.Failure) {
 	t.Helper()
 	c := w.relay.Snapshot().Counters
-	if !maps.Equal(c.Failures, map[Failure]uint64{f: 1}) || !maps.Equal(c.Errors, map[string]uint64{f.Code: 1}) {
+	if !maps.Equal(c.Failures, map[oversight.Failure]uint64{f: 1}) || !maps.Equal(c.Errors, map[string]uint64{f.Code: 1}) {
 		t.Errorf("failures are %v, and errors %v", c.Failures, c.Errors)
 	}
 	if lines := log.String(); strings.Count(lines, "sqlstate=") != 1 || !strings.Contains(lines, "sqlstate="+f.Code+" cause="+string(f.Cause)) {
@@ -41,7 +42,7 @@ func TestALostBlockIsReportedOnce(t *testing.T) {
 	for _, text := range []string{insertRow, insertRow, "commit"} {
 		w.want(text, c.query(text), failure.CodeSerialization)
 	}
-	wantOneFailure(t, w, log, Failure{failure.CodeSerialization, replay.SnapshotIsolation})
+	wantOneFailure(t, w, log, oversight.Failure{Code: failure.CodeSerialization, Cause: replay.SnapshotIsolation})
 }
 
 func TestALostSessionIsReportedOnce(t *testing.T) {
@@ -52,7 +53,7 @@ func TestALostSessionIsReportedOnce(t *testing.T) {
 	w.crash()
 	w.promote()
 	c.answer()
-	wantOneFailure(t, w, log, Failure{failure.CodeSessionLost, replay.Listener})
+	wantOneFailure(t, w, log, oversight.Failure{Code: failure.CodeSessionLost, Cause: replay.Listener})
 }
 
 func TestPreparingAReadIsNoRead(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/budget"
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -152,7 +153,7 @@ type fleetOutcome struct {
 
 func (f *fleet) run(d time.Duration) fleetOutcome {
 	for _, p := range f.proxies {
-		p.relay.counters = Counters{}
+		p.relay.counters = oversight.Counters{}
 	}
 	f.took = f.took[:0]
 	for end := f.now + d; f.now < end; {

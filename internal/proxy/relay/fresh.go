@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/proof"
 )
@@ -36,7 +37,7 @@ func (s *Session) checkFresh() bool {
 		s.rerunAlone()
 		return false
 	case proof.TooEarly:
-		if w.out.Claim.Fresh = onlyCancelled(w.out.Bytes()); !w.out.Claim.Fresh { // or a later snapshot would give the same
+		if w.out.Claim.Fresh = cancels.OnlyCancelled(w.out.Bytes()); !w.out.Claim.Fresh { // or a later snapshot would give the same
 			r.counters.TooEarly++
 			w.avoid.Missed(w.proof.Ticket())
 			s.rerun()

@@ -2,25 +2,22 @@ package relay
 
 import (
 	"encoding/hex"
-	"strings"
+	"errors"
 
+	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/session"
+	"holdfast/internal/proxy/relay/standin"
+	"holdfast/internal/proxy/relay/tally"
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
-// A session that looks at itself must see what the proxy keeps for it, and not what its backend happens to have.
-
-// introspective is the needs whose stand-ins are lent here.
-const introspective = standbysUse | effects.ResetsUse | effects.Statements | effects.Channels | effects.Sources
-
 // introspection is what an attempt keeps for that.
 type introspection struct {
-	tallying
-	exposed []namedStatement // the session's, when code that may change them was sent; nil once they have been read back
+	counters tally.Gathered
+	exposed  []namedStatement // the session's, when code that may change them was sent; nil once they have been read back
 
 	lastQuery []byte // the start of it, in a transaction that is still open
 }
@@ -42,28 +39,20 @@ func (s *Session) needsOf(stmts []effects.Statement) (needs, hidden effects.Need
 // readyToIntrospect does what is best done before the session takes a backend.
 // If it returns false, the session is parked or the request has failed.
 func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
-	const counters = standbysUse | effects.ResetsUse | effects.Counters | effects.Flushes
+	const counters = tally.StandbysUse | effects.ResetsUse | effects.Counters | effects.Flushes
 	needs, hidden, _ := s.needsOf(stmts)
 	switch {
 	case needs|hidden == 0 || s.w.Status() == wire.Failed || s.class.db.Analyzer().Builtin():
 		return true
 	case hidden&effects.Channels != 0 && s.listening.Any():
-		s.refuse(errHiddenChannels)
+		s.refuse(standin.ErrHiddenChannels)
 		return false
 	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.class.logins.Private() && !s.wantsPrimaryStatistics():
-		s.refuse(errHiddenSources)
+		s.refuse(standin.ErrHiddenSources)
 		return false
 	}
 	return (needs|hidden)&counters == 0 || s.gatherCounters(needs, hidden)
 }
-
-var errHiddenChannels = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot list or leave the session's channels"),
-	"The statement did not run. The proxy listens for the session, on another server connection.",
-	"Send UNLISTEN, or call pg_listening_channels(), in the statement itself.")
-
-var errHiddenSources = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot read where the session's settings are from"),
-	"The statement did not run. There, source and reset_val in pg_settings are those of a server connection that sessions share.",
-	"Read those columns in the statement itself, or accept that connection's with the setting "+probe.StatisticsSetting+" = primary.")
 
 // lendIntrospection gives the stand-ins of these needs what they read.
 func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.Flags) {
@@ -82,7 +71,7 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 		lend(probe.ChannelsSetting, s.listening.Describe())
 	}
 	if needs&effects.Sources != 0 {
-		lend(probe.StartupSetting, s.describeStartup())
+		lend(probe.StartupSetting, standin.Startup(&s.startup, &s.settings, s.greeted, &s.w.delta))
 	}
 }
 
@@ -107,18 +96,129 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 // inHex is for text in the client's encoding, which JSON cannot hold.
 func inHex[T string | []byte](text T) string { return hex.EncodeToString([]byte(text)) }
 
-func (s *Session) describeStartup() map[string]*string {
-	startup := map[string]*string{}
-	for name, value := range s.startup.All() {
-		now, _ := s.settings.Get(name)
-		for _, reported := range session.ParseTime {
-			if strings.EqualFold(name, reported) && now == s.greeted.Get(reported) {
-				now = value // a RESET has left it in the server's spelling
-			}
+// gatherCounters reports whether statements that are about to run have the counters that they read.
+// If not, the session is parked or the request has failed.
+func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
+	r, w := s.r, s.w
+	if len(r.view.Nodes) < 2 || s.wantsPrimaryStatistics() {
+		needs &^= tally.StandbysUse
+	}
+	if hidden&effects.ObjectUse != 0 && s.standbysRead() {
+		s.refuse(tally.ErrHidden)
+		return false
+	}
+	if w.counters.WantsFlush(needs|hidden, s.since, s.class.db.flushedAt, r.now) && !r.flushBackends(s.class.db, &w.counters) || r.resetting > 0 && needs&tally.StandbysUse != 0 {
+		s.waitAtGate()
+		return false
+	}
+	switch missing, failed := w.counters.Flushed(needs); {
+	case missing == 0:
+		return true
+	case failed != nil:
+		s.refuse(failed)
+	default:
+		s.fetchTally(missing&effects.ObjectUse != 0)
+	}
+	return false
+}
+
+func (s *Session) wantsPrimaryStatistics() bool {
+	value, has := s.settings.Get(probe.StatisticsSetting)
+	if !has {
+		value, _ = s.class.logins.Value(probe.StatisticsSetting)
+	}
+	return value == "primary"
+}
+
+// flushBackends has the database's backends publish what they have counted, and reports whether they have.
+func (r *Relay) flushBackends(db *database, g *tally.Gathered) bool {
+	from, begins := g.FlushFrom(r.now)
+	if begins {
+		db.flushedAt = r.now
+	}
+	done := true
+	for _, b := range r.backends {
+		if b.class.db != db {
+			continue
 		}
-		if startup[name] = nil; now != value || s.w.delta.Stands(session.Changed, name) {
-			startup[name] = &value
+		if b.State == pool.Idle && b.FreedAt != 0 && b.FreedAt <= from {
+			b.enter(pool.Busy)
+			b.FreedAt, b.Progress = 0, r.now // nobody has used it since
+			b.sendAlone(tally.Flush, expect{role: exchange.Client, reads: exchange.CountersFlushed})
+		}
+		done = done && (b.queue.Len() == 0 || b.queue.Front().reads != exchange.CountersFlushed)
+	}
+	return done || g.Impatient(r.now)
+}
+
+func (r *Relay) standbys() (list []tally.Standby) {
+	for _, n := range r.view.Nodes {
+		if _, serves := r.frontier.Replayed(n.Name); n.Name != r.view.Primary {
+			list = append(list, tally.Standby{Name: n.Name, Serves: serves})
 		}
 	}
-	return startup
+	return list
+}
+
+func (s *Session) fetchTally(objects bool) {
+	r, w := s.r, s.w
+	if !w.started && s.pin == 0 {
+		s.release()
+	}
+	waiting, standbys := s.park(forTask), r.standbys()
+	r.world.Tally(standbys, control.TallyRequest{Database: s.class.Database, Objects: objects}, func(sum string, failures []error) {
+		if r.now = r.world.Now(); !waiting.valid() {
+			return
+		}
+		for i, err := range failures {
+			if err == nil {
+				continue
+			}
+			standby := standbys[i]
+			_, standby.Serves = r.frontier.Replayed(standby.Name)
+			if warning := w.counters.Failed(standby, err); warning != nil {
+				s.warn(warning)
+			}
+		}
+		w.counters.Got(sum, objects)
+		s.wake()
+	})
+}
+
+func (s *Session) lendTally(needs, hidden effects.Needs) {
+	if needs&tally.StandbysUse != 0 {
+		s.set(probe.TallySetting, new(s.w.counters.Sum()), true, exchange.Support)
+	}
+	if hidden&(effects.ServerUse|effects.DatabaseUse) != 0 && s.standbysRead() {
+		s.warn(tally.WarnPrimaryAlone)
+	}
+}
+
+// standbysRead reports whether the session's statistics should have reads that the primary has not counted.
+func (s *Session) standbysRead() bool {
+	return len(s.r.view.Nodes) > 1 && s.r.cfg.ReplicaReads && !s.wantsPrimaryStatistics()
+}
+
+// followCounters comes behind statements that may have reset counters, or asked for new ones.
+func (s *Session) followCounters(stmts []effects.Statement) {
+	needs, hidden, _ := s.needsOf(stmts)
+	s.w.counters.Follow(needs | hidden)
+	if needs&effects.ResetsUse != 0 && !s.class.db.Analyzer().Builtin() && !s.wantsPrimaryStatistics() {
+		s.run(tally.Resets, exchange.Support).reads = exchange.CountersReset
+		s.caughtUp()
+	}
+}
+
+// resetStandbys takes the row of tally.Resets.
+func (r *Relay) resetStandbys(database string, row *wire.Reader) {
+	request := tally.ResetsIn(row, database)
+	if !request.Resets() {
+		return
+	}
+	r.resetting++
+	r.world.Tally(r.standbys(), request, func(_ string, failures []error) {
+		if r.resetting--; errors.Join(failures...) != nil {
+			r.log.Warn("cannot reset a standby's statistics", "database", request.Database, "error", errors.Join(failures...))
+		}
+	})
 }

@@ -1,43 +1,28 @@
 package relay
 
 import (
-	"encoding/binary"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
+	"holdfast/internal/proxy/relay/altersystem"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/listen"
-	"holdfast/internal/proxy/session"
+	"holdfast/internal/proxy/relay/pids"
+	"holdfast/internal/proxy/relay/signals"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
-// Some views and functions would answer for the backend, where the client asks about its session. They are
-// replaced in the client's text, and what the replacements read is lent as settings local to the transaction.
-
-var (
-	sqlForgetActivity = session.Own(probe.ForgetActivity)
-	sqlOwners         = session.Own(probe.Owners, exchange.OIDText, exchange.OIDText)
-	sqlActivity       = session.Own(probe.Activity, exchange.OIDBytea)
-)
-
-const (
-	aboutPIDs   = effects.OwnPID | effects.Owners | effects.Activity | effects.Signals
-	needsCensus = effects.Owners | effects.Activity | effects.Signals
-)
-
 // lending is what an attempt has been lent.
 type lending struct {
-	census    *control.Census // for the next statement
-	targets   *targets
-	signed    listen.Signature // see signNotifications
-	permitted time.Duration    // until when; see permitAlterSystem
-	alteredIn uint64           // the epoch of an ALTER SYSTEM that is not known to be carried
+	census  *control.Census // for the next statement
+	targets *signals.Targets
+	signed  listen.Signature // see signNotifications
+	alters  altersystem.Change
 }
 
 // met returns the needs that the proxy meets for the session.
@@ -46,10 +31,7 @@ func (s *Session) met() effects.Needs {
 	if !has {
 		kind, _ = s.class.logins.DefaultOf(probe.PIDsSetting)
 	}
-	if kind == "backend" {
-		return effects.ConstantNeeds&^aboutPIDs | introspective
-	}
-	return effects.ConstantNeeds | aboutPIDs | introspective
+	return standin.Met(kind)
 }
 
 // rewrite returns the text with stand-ins, or nil if it needs none.
@@ -72,7 +54,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	}
 	needs, hidden, flags := s.needsOf(stmts)
 	if needs&effects.SpoilsSettings != 0 {
-		s.refuse(errSpoilsSettings)
+		s.refuse(altersystem.ErrSpoilsSettings)
 		return false
 	}
 	if needs&effects.OwnDirectory != 0 && s.r.nodesShareFiles() {
@@ -83,7 +65,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		if bind == nil && !s.permitAlterSystem() {
 			return false
 		}
-		s.w.alteredIn = s.backend.id.Epoch
+		s.w.alters.Sent(s.backend.id.Epoch)
 	}
 	if len(s.sequences) > 0 && !s.holdsTrapped(stmts) || needs|hidden != 0 && !s.lendPIDs(stmts, bind, needs, hidden, flags) {
 		return false
@@ -117,15 +99,11 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 	}
 	met := s.met()
 	needs, hidden = needs&met, hidden&met
-	switch {
-	case hidden&effects.Signals != 0:
-		s.refuse(errStoredSignal)
+	if e := standin.Refusal(needs, hidden); e != nil {
+		s.refuse(e)
 		return false
-	case hidden&effects.OwnPID != 0 && needs&effects.PIDSetting == 0:
-		s.refuse(errStoredPID)
-		return false
-	case hidden&effects.Owners != 0 && needs&effects.Signals == 0 && !s.namesNoSession(bind),
-		needs&needsCensus != 0 && !s.lendCensus(needs):
+	}
+	if hidden&effects.Owners != 0 && needs&effects.Signals == 0 && !s.namesNoSession(bind) || needs&standin.NeedsCensus != 0 && !s.lendCensus(needs) {
 		return false
 	}
 	if needs&effects.PIDSetting != 0 {
@@ -136,19 +114,6 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 	}
 	return true
 }
-
-const useBackendPIDs = `With the setting ` + probe.PIDsSetting + ` = backend, a session gets the server's own PIDs.`
-
-var (
-	errStoredPID = failure.Explained(failure.New(failure.CodeUnsupported, "pg_backend_pid() cannot give the session's PID within a function, view, default or trigger, or beside one that lists processes"),
-		"The statement did not run. It would get the PID of a server process that sessions share.",
-		`Pass the PID as an argument, or have that code read current_setting('`+probe.PIDSetting+`'). `+useBackendPIDs)
-	errStoredSignal = failure.Explained(failure.New(failure.CodeUnsupported, "pg_cancel_backend and pg_terminate_backend must be called by the statement itself, with unnamed arguments"),
-		"The statement did not run. From a function, view or DO block, a signal could reach another client's statement.", useBackendPIDs)
-	errStoredLookup = failure.Explained(failure.New(failure.CodeUnsupported, "a session's PID cannot be looked up within a function or view"),
-		"The statement did not run. There, pg_stat_activity and pg_locks list the server's processes, which sessions share.",
-		"Read them in the statement itself.")
-)
 
 // takeCensus returns the fleet's answer, or nil if the session is parked or the request has failed.
 func (s *Session) takeCensus(q control.Question) *control.Census {
@@ -162,41 +127,36 @@ func (s *Session) takeCensus(q control.Question) *control.Census {
 	}
 	waiting := s.park(forTask)
 	r.world.Census(q, func(c *control.Census, err error) {
-		switch r.now = r.world.Now(); {
-		case !waiting.valid():
-		case err != nil:
-			s.wakeToRefuse(failure.Explained(failure.New(failure.CodeNotRunnable, "cannot list the sessions of all proxies"), "The statement did not run: "+err.Error()+".", "Try again."))
-		case q.Activity && c.Sessions > control.MaxActivity:
-			s.wakeToRefuse(failure.Explained(failure.Limit("the number of sessions in pg_stat_activity", control.MaxActivity), "", useBackendPIDs))
-		default:
-			w.census = c
-			s.wake()
+		if r.now = r.world.Now(); !waiting.valid() {
+			return
 		}
+		if e := standin.CheckCensus(&q, c, err); e != nil {
+			s.wakeToRefuse(e)
+			return
+		}
+		w.census = c
+		s.wake()
 	})
 	return nil
 }
 
 func (s *Session) lendCensus(needs effects.Needs) bool {
 	b, builtin := s.backend, s.class.db.Analyzer().Builtin()
-	q := control.Question{Node: b.id.Node, Activity: needs&effects.Activity != 0, ASCII: s.told.Get("server_encoding") != "UTF8"}
-	if needs&effects.Signals != 0 {
-		q.To = 1<<32 - 1
-	}
+	q := standin.Question(needs, b.id.Node, s.told.Get("server_encoding"))
 	c := s.takeCensus(q)
 	if c == nil {
 		return false
 	}
-	others := slices.DeleteFunc(c.Owners, func(o control.Owner) bool { return o.Backend == b.id.PID })
-	c.Owners = append(others, control.Owner{Backend: b.id.PID, Session: s.key.PID, Sure: true})
+	standin.AddSelf(c, b.id.PID, s.key.PID)
 	switch {
 	case needs&effects.Owners == 0:
 	case builtin:
 		s.set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, exchange.Support)
 		s.set(probe.ActivitySetting, new(string(c.Activity)), true, exchange.Support)
 	default:
-		s.run(sqlForgetActivity, exchange.Support)
-		if s.run(sqlOwners, exchange.Support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {
-			s.run(sqlActivity, exchange.Support, c.Activity)
+		s.run(standin.ForgetActivity, exchange.Support)
+		if s.run(standin.Owners, exchange.Support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {
+			s.run(standin.Activity, exchange.Support, c.Activity)
 		}
 	}
 	if c.Activity, s.r.scratch = nil, small(s.r.scratch); needs&effects.Signals != 0 {
@@ -205,37 +165,16 @@ func (s *Session) lendCensus(needs effects.Needs) bool {
 	return true
 }
 
-var tenDigits = regexp.MustCompile(`\b1\d{9}\b`)
-
 // namesNoSession refuses a statement that has a session's PID among its constants or
 // parameters, since its stored code would look for that among the backends and find nothing.
 func (s *Session) namesNoSession(bind []byte) bool {
-	var numbers []uint32
-	add := func(n uint64) {
-		if n >= lowestPID && n <= highestPID {
-			numbers = append(numbers, uint32(n))
-		}
-	}
-	for _, text := range [][]byte{s.w.running(), bind} {
-		for _, digits := range tenDigits.FindAll(text, -1) {
-			n, _ := strconv.ParseUint(string(digits), 10, 64)
-			add(n)
-		}
-	}
-	if bind != nil {
-		values := exchange.Parameters(bind)
-		for range values.Uint16() {
-			if value := values.Value(); len(value) == 4 || len(value) == 8 {
-				add(uint64(binary.BigEndian.Uint32(value[len(value)-4:])))
-			}
-		}
-	}
+	numbers := pids.In(s.w.running(), bind)
 	if numbers == nil {
 		return true
 	}
 	c := s.takeCensus(control.Question{From: slices.Min(numbers), To: slices.Max(numbers)})
-	if c != nil && slices.ContainsFunc(numbers, func(n uint32) bool { _, listed := c.UserOf[n]; return listed }) {
-		s.refuse(errStoredLookup)
+	if c != nil && standin.NamesSession(c, numbers) {
+		s.refuse(standin.ErrStoredLookup)
 		return false
 	}
 	return c != nil

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -11,10 +12,10 @@ import (
 // Pause holds new transactions in a database, or with "" in all, until Resume.
 // Those that are running go on; Busy counts them. It does nothing, and says so, while pauses are barred.
 func (r *Relay) Pause(database string) bool {
-	if !r.pausesBarred {
-		r.paused[database] = true
+	if r.orders.MayPause() {
+		r.orders.Pause(database)
 	}
-	return !r.pausesBarred
+	return r.orders.MayPause()
 }
 
 // holdsUpPause reports whether the session has advisory locks, for which a statement that the pause waits for may be waiting.
@@ -35,23 +36,18 @@ func (s *Session) holdsUpPause() bool {
 }
 
 // BarPauses is for an upgrade, whose new process would not be paused. It fails if there is a pause.
-func (r *Relay) BarPauses() bool {
-	r.pausesBarred = len(r.paused) == 0
-	return r.pausesBarred
-}
+func (r *Relay) BarPauses() bool { return r.orders.BarPauses() }
 
 // AllowPauses undoes BarPauses.
-func (r *Relay) AllowPauses() { r.pausesBarred = false }
+func (r *Relay) AllowPauses() { r.orders.AllowPauses() }
 
 // Paused reports whether a database, or with "" every one, is paused.
-func (r *Relay) Paused(database string) bool { return r.paused[""] || r.paused[database] }
+func (r *Relay) Paused(database string) bool { return r.orders.Paused(database) }
 
 // Resume undoes Pause. With "" it undoes every one.
 func (r *Relay) Resume(database string) {
 	r.now = r.world.Now()
-	if delete(r.paused, database); database == "" {
-		clear(r.paused)
-	}
+	r.orders.Resume(database)
 	r.openGate()
 }
 
@@ -89,13 +85,27 @@ func (r *Relay) Drain() { r.DrainShare(1) }
 
 // DrainShare is Drain for about that share of the sessions, which include those of any smaller share.
 func (r *Relay) DrainShare(share float64) {
-	r.now, r.closing, r.drainBelow = r.world.Now(), true, max(r.drainBelow, uint64(share*(1<<32)))
+	r.now = r.world.Now()
+	r.orders.Drain(share)
 	for _, s := range r.sessions {
-		if s.w == nil && s.drained() {
+		if s.w == nil && s.r.orders.Drains(s.key) {
 			s.becameIdle()
 		}
 	}
 }
 
-// drained uses the secret of the cancel key as a random number that costs no memory.
-func (s *Session) drained() bool { return uint64(s.key.Secret) < s.r.drainBelow }
+// Obey carries out an Order from the process that has taken over.
+func (r *Relay) Obey(o oversight.Order) (out oversight.Outcome) {
+	switch {
+	case o.Pause:
+		r.orders.Pause(o.Database)
+	case o.Resume:
+		r.Resume(o.Database)
+	case o.Kill:
+		r.Kill(o.Database)
+	case o.List:
+		out.Clients = r.DescribeClients()
+	}
+	out.Busy = r.Busy(o.Database)
+	return out
+}

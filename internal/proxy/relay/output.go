@@ -196,7 +196,7 @@ func (s *Session) ready() {
 		w.answeredTo = w.Pos()
 		s.r.counters.Requests++
 		if w.clock.Began() > 0 {
-			s.r.counters.Latency.add(s.r.now - w.clock.Began())
+			s.r.counters.Latency.Add(s.r.now - w.clock.Began())
 			s.keepPlace()
 			w.clock.Answered()
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/shared/control"
 )
 
@@ -40,31 +41,35 @@ func (c *claimants) answer() {
 
 // Three relays draw the same block, in which a fourth has sessions from an earlier process.
 func TestPIDsAreUniqueWhenRelaysDrawTheSameBlock(t *testing.T) {
-	world, drawn, seen := &claimants{}, new(Relay).newPIDBlock(), map[uint32]bool{}
+	const drawn, first = 7, pids.Lowest + 7*pids.InBlock
+	world, seen := &claimants{}, map[uint32]bool{}
 	for range 4 {
 		r := New(Config{}, world, slog.New(slog.DiscardHandler))
 		r.view.Epoch, world.relays = 1, append(world.relays, r)
 	}
 	open := func(r *Relay, key control.CancelKey) {
-		if seen[key.PID] || key.PID < lowestPID || key.PID > highestPID {
+		if seen[key.PID] || key.PID < pids.Lowest || key.PID > pids.Highest {
 			t.Fatalf("PID %d is given twice, or is out of range", key.PID)
 		}
 		seen[key.PID], r.sessions[key] = true, &Session{key: key, class: &class{}}
 	}
 	for i := range uint32(100) {
-		open(world.relays[3], control.CancelKey{PID: drawn.first + 7*i})
+		open(world.relays[3], control.CancelKey{PID: first + 7*i})
 	}
 	for _, r := range world.relays[:3] {
-		r.numbering.coming = new(*drawn)
+		r.cfg.DrawPID = func(uint32) uint32 {
+			r.cfg.DrawPID = nil
+			return drawn
+		}
 		r.claimPIDs()
 	}
-	for range 2*pidsInBlock + 1 {
+	for range 2*pids.InBlock + 1 {
 		for _, r := range world.relays[:3] {
 			world.answer()
 			open(r, r.newKey())
 		}
 	}
-	if !seen[drawn.first+1] {
+	if !seen[first+1] {
 		t.Error("nobody kept the block")
 	}
 }

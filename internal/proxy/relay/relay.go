@@ -27,7 +27,6 @@
 package relay
 
 import (
-	"crypto/rand"
 	"log/slog"
 	"time"
 
@@ -38,12 +37,16 @@ import (
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/oversight"
+	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/setbatch"
+	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/proxy/relay/switchover"
+	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/proxy/relay/timeline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
@@ -102,7 +105,7 @@ type World interface {
 	// AwaitSignals waits until each commit in a backend's database that has freed its locks has also signalled the listeners.
 	AwaitSignals(b control.Backend, done func(error))
 	// Tally asks each standby, and gives the sum of the answers as JSON and what has failed for each.
-	Tally(standbys []Standby, request control.TallyRequest, done func(sum string, failures []error))
+	Tally(standbys []tally.Standby, request control.TallyRequest, done func(sum string, failures []error))
 	// Load asks a node's agent how many backends want its cores.
 	Load(node string, request control.LoadRequest, done func(control.Load, error))
 	// Report may keep u.
@@ -158,8 +161,8 @@ type Relay struct {
 	expiring  map[*Session]expiry
 	movable   map[*Session]struct{} // nil until BeginMoving
 	movedAt   time.Duration         // when a session last left for another relay
-	numbering numbering
-	signals   signalQueue
+	numbering pids.Numbering
+	signals   signals.Queue[*Session]
 	hubs      map[hubKey]*hub
 	reported  map[uint64]*session.Parameters // shared among sessions, by hash
 	controls  map[string]*session.Statement  // texts of BEGIN
@@ -192,18 +195,14 @@ type Relay struct {
 	cursors cursors.Store
 	keeping keeping
 
-	paused       map[string]bool // by database; "" is all of them
-	pausesBarred bool
-	switchover   switchover.Drain
-	closing      bool   // a drain has begun
-	drainBelow   uint64 // sessions end as they become idle; see DrainShare
-	journals     replay.Ledger
-	nextSweep    time.Duration
+	orders     oversight.Standing
+	switchover switchover.Drain
+	journals   replay.Ledger
+	nextSweep  time.Duration
 
 	nextExpiry, nextLookups time.Duration
 
 	tokens       tokens
-	claimant     string // names it in the claims on PIDs
 	serial       uint64 // for marker tokens, and for statements that are not shared
 	scratch      []byte // for one outgoing message
 	sets         setbatch.Batch
@@ -211,7 +210,7 @@ type Relay struct {
 	needed, kept session.Settings // for one prelude
 	leaders      []*Backend       // for one round of followCommits
 
-	counters Counters
+	counters oversight.Counters
 	traffic  control.Traffic
 	forecast forecast.Forecast
 	timeline timeline.Failover
@@ -229,8 +228,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		reported:  map[uint64]*session.Parameters{},
 		controls:  map[string]*session.Statement{},
 		variants:  map[ownVariant]*session.Statement{},
-		paused:    map[string]bool{},
-		claimant:  rand.Text()[:13], tokens: newTokens(),
+		numbering: pids.New(), tokens: newTokens(),
 	}
 	r.feed = feed.New(agents{r}, log)
 	r.catalogs = catalog.New(world, catalogKeeper{r}, &r.frontier, log)
@@ -293,7 +291,7 @@ func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
 func (r *Relay) holding(db *database) bool { return r.view.Draining || r.isPaused(db) }
 
 func (r *Relay) isPaused(db *database) bool {
-	return len(r.paused) > 0 && (r.paused[""] || r.paused[db.Name()])
+	return r.orders.Paused(db.Name())
 }
 
 // openGate lets everyone who waits for a primary look again.

@@ -115,13 +115,13 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.SchemaClosed:
 		s.backend.reuse.GotClosedSchema(row.Value())
 	case exchange.SignalRights:
-		w.targets.gotRights(&row)
+		w.targets.GotRights(&row)
 	case exchange.ParseSettings:
 		gotParseSettings(e.st, &row)
 	case exchange.StatementList:
 		s.gotStatements(row.Value())
 	case exchange.CountersReset:
-		s.resetStandbys(&row)
+		s.r.resetStandbys(s.class.Database, &row)
 	case exchange.TimeLimited:
 		w.timed = true
 	case exchange.ChangedNames:
@@ -264,8 +264,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		}
 	case string(code) == failure.CodeCanceled && w.displacement.Signalled() && !w.cancelled():
 		msg = s.report(s.request.Word(placing.ErrDisplaced)).Append(nil)
-	case w.targets != nil && w.targets.refusal != nil:
-		msg, w.targets.refusal = s.report(s.request.Word(w.targets.refusal)).Append(nil), nil
+	case w.targets.Refused():
+		msg = s.report(s.request.Word(w.targets.TakeRefusal())).Append(nil)
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error
 		msg = s.report(s.request.Word(failure.NotReplayed(unkept))).Append(nil)
 	case string(code) == failure.CodeFailedBlock:

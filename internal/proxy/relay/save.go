@@ -1,12 +1,12 @@
 package relay
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
@@ -27,7 +27,7 @@ type keeping struct {
 	logins  takeover.Logins[*class]
 	scratch []byte
 	retryAt time.Duration // see keepAgain
-	early   earlyCancels
+	early   cancels.Early
 }
 
 // Login is what the sessions of a class have in common.
@@ -262,9 +262,4 @@ func (r *Relay) touchCommits() {
 }
 
 // Pauses lists what Pause has been given, in order.
-func (r *Relay) Pauses() []string {
-	if len(r.paused) == 0 {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(r.paused))
-}
+func (r *Relay) Pauses() []string { return r.orders.Pauses() }

@@ -249,7 +249,7 @@ func (s *Session) step() {
 	case w.flight.Copying():
 		s.copyIn()
 		return
-	case w.flight.Draining() && (w.flight.Pending() > 0 || s.r.signals.owes(s)):
+	case w.flight.Draining() && (w.flight.Pending() > 0 || s.r.signals.Owes(s)):
 		s.park(forReplies)
 		return
 	case w.flight.Draining():

@@ -73,7 +73,7 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 	}
 	r.world.Resolve(doubt, s.w.clock.Due()-r.now, func(v control.Verdict, err error) {
 		if r.now = r.world.Now(); doubt.Token != "" {
-			r.logVerdict(doubt, v, err, r.now-asked)
+			r.counters.LogVerdict(r.log, doubt, v, err, r.now-asked)
 		}
 		if mayCommit {
 			r.fences.Asked(lost, err == nil)

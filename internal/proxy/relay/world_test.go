@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -100,7 +101,7 @@ func (w *simulation) Permit(func()) {}
 
 func (w *simulation) Load(string, control.LoadRequest, func(control.Load, error)) {}
 
-func (w *simulation) Tally([]Standby, control.TallyRequest, func(string, []error)) {}
+func (w *simulation) Tally([]tally.Standby, control.TallyRequest, func(string, []error)) {}
 
 func (w *simulation) Report(control.Usage) {}
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -99,7 +100,7 @@ func (c *client) checkWait() {
 		c.excusedAt = c.w.now
 	} else if c.w.now-c.excusedAt > hold && c.w.now > c.proxy.worker.judgesTo {
 		clients := c.proxy.relay.DescribeClients()
-		c.failf("has waited for more than %v: %+v", hold, slices.DeleteFunc(clients, func(i relay.ClientInfo) bool { return i.PID != c.key.PID }))
+		c.failf("has waited for more than %v: %+v", hold, slices.DeleteFunc(clients, func(i oversight.ClientInfo) bool { return i.PID != c.key.PID }))
 	}
 }
 

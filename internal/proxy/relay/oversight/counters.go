@@ -1,0 +1,100 @@
+// Package oversight has what an operator sees of a relay, and what an operator has asked of it: counters, views, pauses and drains.
+package oversight
+
+import (
+	"log/slog"
+	"maps"
+	"math/bits"
+	"time"
+
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/control"
+)
+
+// Counters only ever grow.
+type Counters struct {
+	Logins, Requests, Transactions uint64
+	BytesIn, BytesOut              uint64
+	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
+	BlockReads                     uint64 // reads within transaction blocks that replicas have answered
+	ZoneReads                      uint64 // those of them that were served in the proxy's zone
+	Stacked                        uint64 // reads sent behind another
+	Evicted                        uint64 // of those, moved because the one ahead was slow
+	Followed                       uint64 // transactions sent behind another session's commit
+	StackedWrites                  uint64 // sent behind another session's unanswered write
+	OverranWrites                  uint64 // run again alone, because they were slow with others behind them
+	Displaced                      uint64 // cancelled as they waited for a lock, to make way for others
+	AsyncCommits                   uint64 // that were given leave not to wait for the standbys
+	Held                           uint64 // waits of the primary's replies for the quorum
+	TooEarly                       uint64 // reads run again because their replica may not have been fresh
+	Reruns                         uint64 // reads sent to the primary after a standby's error
+	SettingsApplied                uint64
+	Panics                         uint64 // each of which has ended a session
+	Scrubs                         uint64 // of a backend that had run another session's code
+	Invalidations                  uint64 // checks that found that a backend had heard of a change of the schema
+	Replaced                       uint64 // see pool.Scheduler
+	UnsetMoves                     uint64 // to a backend that has never had a custom setting
+	Cancels, Notifications         uint64
+	Waited                         time.Duration // for backends, in all
+
+	AgentCalls, FrontierRequests, Rounds uint64
+	Heartbeats                           uint64 // requests for the frontier that nobody waited for
+
+	Samples  uint64 // of the primary's statements, sent to the successor's backends
+	Measures uint64 // of a server's runnable backends
+
+	Epochs, BackendsOpened, BackendsLost uint64
+	Replays, Rescued, Diverged           uint64
+	LateReplays                          uint64 // that had not caught up when other work was let in
+	LocksRetaken, ListenedAgain          uint64 // by sessions, and by hubs
+	JournalOverflows                     uint64
+
+	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
+
+	Errors   map[string]uint64 // of the proxy's own, by SQLSTATE
+	Failures map[Failure]uint64
+	Latency  Histogram // of requests
+}
+
+// FirstBucket is the upper bound of a Histogram's first bucket.
+const FirstBucket = 125 * time.Microsecond
+
+// Histogram counts durations. Each bucket's bound is twice the one before, and the last has none.
+type Histogram struct {
+	Buckets [19]uint64
+	Sum     time.Duration
+}
+
+// Add counts one.
+func (h *Histogram) Add(d time.Duration) {
+	h.Buckets[min(bits.Len64(uint64(max(d-1, 0)/FirstBucket)), len(h.Buckets)-1)]++
+	h.Sum += d
+}
+
+// Failure is a kind of 40001, 08007 or ended session that the proxy causes.
+type Failure struct {
+	Code  string
+	Cause replay.Cause
+}
+
+// Copy returns counters that share nothing with these.
+func (c *Counters) Copy() Counters {
+	all := *c
+	all.Errors, all.Failures = maps.Clone(c.Errors), maps.Clone(c.Failures)
+	return all
+}
+
+// LogVerdict counts and logs what has become of a commit in doubt.
+func (c *Counters) LogVerdict(log *slog.Logger, d control.Doubt, v control.Verdict, err error, took time.Duration) {
+	verdict, counter := "not committed", &c.DoubtAborted
+	attrs := []any{"token", d.Token, "database", d.Backend.Database, "node", d.Backend.Node, "epoch", d.Backend.Epoch, "took", took}
+	switch {
+	case err != nil:
+		verdict, counter = "unknown", &c.DoubtUnknown
+		attrs = append(attrs, "error", err)
+	case v.Committed:
+		verdict, counter = "committed", &c.DoubtCommitted
+	}
+	*counter++
+	log.Info("commit in doubt", append(attrs, "verdict", verdict)...)
+}
