@@ -78,5 +78,5 @@ func (s *Session) provesAhead(stmts []effects.Statement) bool {
 
 // proveProxy tells it. Without that, DDL only takes as long as on a direct connection.
 func (s *Session) proveProxy(role exchange.Role) {
-	s.set(probe.AnnouncedSetting, new(s.class.db.Proof(s.backend.id.PID)), role != exchange.Prelude, role)
+	s.carrying().Set(probe.AnnouncedSetting, new(s.class.db.Proof(s.backend.id.PID)), role != exchange.Prelude, role)
 }

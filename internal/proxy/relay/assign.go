@@ -32,7 +32,7 @@ func (s *Session) assignLocally() bool {
 	if !s.admitted(true) { // what is inert depends on the catalog
 		return true
 	}
-	s.keepConstants(stmts, list)
+	s.carrying().KeepConstants(stmts, list)
 	s.completeSets(len(list))
 	s.deliverLocal() // a checkpoint has the values from now on, and not the replies that are held
 	c.RunTo(len(stmts))
@@ -61,14 +61,5 @@ func (s *Session) keepNamesBefore(left int) {
 func (s *Session) completeSets(n int) {
 	for range n {
 		s.w.out.Complete("SET")
-	}
-}
-
-func (s *Session) keepConstants(stmts []effects.Statement, list []effects.Assignment) {
-	for i, set := range list {
-		if set.Value != nil {
-			s.settings.Set(stmts[i].Sets[0].Name, s.r.shareText(set.Value))
-			s.unknown.Forget(stmts[i].Sets[0].Name)
-		}
 	}
 }

@@ -11,11 +11,12 @@ import (
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/login"
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
+	"holdfast/internal/proxy/relay/settings"
+	"holdfast/internal/proxy/relay/textwatch"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
@@ -61,11 +62,8 @@ type Backend struct {
 	cancels    int  // on their way to it; until they land it gets nothing new
 	portalLeft bool // the proxy's own portal may still be open
 
-	roles [len(outline.Identity)]string // the OIDs of those in its settings, as Unknown.RoleOID gives them
-
 	settings        session.Settings // where they differ from a new connection's
-	schemas         uint32           // where its search path leads, as in eager.Settings; only a hint
-	churn           churn
+	given           settings.Given
 	login           login.Backend
 	reported        session.Settings
 	reportedHash    uint64
@@ -78,9 +76,7 @@ type Backend struct {
 	seqUsed         bool
 	reuse           reuse.Backend
 	triggers        custom.Triggers
-	baseline        textBaseline
-	storing         storingKey // as of the last first write
-	storingHash     []byte     // that was kept for that
+	baseline        textwatch.Baseline
 }
 
 // Greeting is what a backend said when it was opened.
@@ -136,7 +132,8 @@ func (b *Backend) report(name, value string) {
 
 func (b *Backend) forgetEverything() {
 	clear(b.statements)
-	b.settings, b.seqUsed = session.Settings{}, b.seqOwner != nil
+	b.forgetSettings()
+	b.seqUsed = b.seqOwner != nil
 }
 
 func (b *Backend) pause() {

@@ -11,6 +11,8 @@ import (
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/settings"
+	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -39,9 +41,9 @@ func databaseKey(who *Identity) string {
 
 // class is the sessions that can use each other's backends.
 type class struct {
-	reuse         reuse.Class
-	storingHashes map[storingKey][]byte
-	undelegated   blockread.Bans
+	reuse       reuse.Class
+	sets        settings.Shared
+	undelegated blockread.Bans
 
 	Identity
 	*pool.Class
@@ -56,8 +58,7 @@ type class struct {
 	names           custom.Class
 	samples         warm.Samples
 	logins          login.Class
-	resetLate       []string // the settings from those that code has been refused for, so that others get them at once
-	takesRights     bool     // see mayNeedRole
+	resetLate       startup.Late
 	snapshotDefault bool
 }
 

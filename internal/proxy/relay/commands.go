@@ -250,7 +250,7 @@ func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool)
 			return false
 		}
 		s.takeSnapshot()
-		w.queried = true
+		w.putBack.Query()
 	}
 	if all {
 		s.statements.DropNamed()

@@ -75,7 +75,9 @@ func (s *Session) commit(st *effects.Statement) bool {
 	commits := (st == nil || st.Kind == effects.Commit) && w.Status() != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&markable != 0)
 	if w.Status() != wire.Failed {
-		s.putBackByQuery()
+		if w.putBack.Owes() {
+			w.putBack.PutBack(s.carrying())
+		}
 	}
 	if commits && !s.droppedEarlyNews() || marked && !s.stillListens() {
 		return false
@@ -101,8 +103,8 @@ func (s *Session) commit(st *effects.Statement) bool {
 	if w.AsksChain(st, &w.delta) && !w.own.has(firedDeferred) {
 		s.readChain(commits)
 	}
-	if commits && !w.own.has(firedDeferred) && (w.triggersMaySet && w.mayDefer() || w.cursorsMaySet && w.flags&effects.Acquires != 0) {
-		s.reviveChanges()
+	if commits && !w.own.has(firedDeferred) && (w.sets.TriggersMaySet() && w.mayDefer() || w.sets.CursorsMaySet() && w.flags&effects.Acquires != 0) {
+		s.carrying().ReviveChanges()
 	}
 	if marked && !s.heardTriggers() {
 		return false
@@ -126,21 +128,21 @@ func (s *Session) closeBlock(st *session.Statement) {
 func (s *Session) mark() {
 	r, w := s.r, s.w
 	late := w.leavesDeferred()
-	if w.triggersMaySet && !late {
+	if w.sets.TriggersMaySet() && !late {
 		s.fireDeferred() // or the values read next would not be the last
 		w.delta.Add(session.Localized, "statement_timeout")
 	}
 	s.endNotifications()
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
 	if (!async || r.frontier.LogFallsBehind()) && (w.flight.Asked() > 0 || w.delta.Any(session.Assigned)) {
-		if !late || !w.triggersMaySet {
-			s.readSettings(exchange.Closing)
+		if !late || !w.sets.TriggersMaySet() {
+			s.carrying().ReadSettings(exchange.Closing)
 		}
 		s.flush()
 	} else if b := s.backend; !async && b.checks.Pending(w.check) && b.Line.Waiting() > 0 {
 		s.flush() // another session may follow the commit once the check is answered
 	}
-	if w.mayDefer() && !w.triggersMaySet && !late {
+	if w.mayDefer() && !w.sets.TriggersMaySet() && !late {
 		s.fireDeferred()
 	}
 	s.excuseLongCommit()
@@ -162,11 +164,11 @@ func (s *Session) sendEpilogue() {
 	}
 	s.endNotificationsAfter()
 	s.unmirrorChannels()
-	w.holdings.text.watch.sendAtEnd(s)
-	s.readSettings(exchange.Epilogue)
+	w.holdings.text.watch.SendAtEnd(s.customs())
+	s.carrying().ReadSettings(exchange.Epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(exchange.Epilogue)
-	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.inspects() { // even plain DDL, by a default search path
+	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.sets.Inspects() { // even plain DDL, by a default search path
 		s.readHoldings()
 		s.listLocksAtEnd()
 	}

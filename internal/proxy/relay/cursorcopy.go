@@ -66,7 +66,7 @@ func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, 
 	}
 	if q.MayHaveNulls {
 		bind(cursors.SaveArrayNulls)
-		s.set("array_nulls", new("on"), true, role)
+		s.carrying().Set("array_nulls", new("on"), true, role)
 	}
 	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
 	if bind(q.Once); q.MayHaveNulls {

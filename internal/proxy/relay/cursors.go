@@ -39,7 +39,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 				return true, false
 			}
 			s.takeSnapshot()
-			w.queried = true
+			w.putBack.Query()
 		}
 		if s.cursors.Close(c.Name); c.Returned {
 			return false, false
@@ -182,7 +182,7 @@ var sqlBeginAgain = session.Own("COMMIT AND CHAIN")
 // giveUpSnapshot follows the query that writes rows out, which has taken one where a FETCH takes none.
 func (s *Session) giveUpSnapshot() {
 	switch w := s.w; {
-	case !w.HasBlock() || w.queried || w.snapshotTaken:
+	case !w.HasBlock() || w.putBack.Queried() || w.snapshotTaken:
 	case w.used || w.delta.Len() > 0 || s.pin&session.HeldCursors != 0:
 		w.fetchedEarly = true
 	default: // the backend's block has done nothing else
@@ -192,7 +192,7 @@ func (s *Session) giveUpSnapshot() {
 
 // checkFetchedEarly comes before a statement for which the server takes the snapshot.
 func (s *Session) checkFetchedEarly() step {
-	if w := s.w; w.fetchedEarly && w.snapshot && !w.queried && w.Status() != wire.Failed && w.journal.Told() {
+	if w := s.w; w.fetchedEarly && w.snapshot && !w.putBack.Queried() && w.Status() != wire.Failed && w.journal.Told() {
 		return refuseWith(cursors.ErrFetchedEarly)
 	}
 	return step{}

@@ -37,7 +37,7 @@ func (o *asking) describe(c *custom.Scope) {
 	}
 	c.Class, c.DB, c.Readers = &s.class.names, &s.class.db.names, &s.r.readers
 	c.Sender, c.Request, c.Pool = (*sender)(s), o, (*pooled)(s)
-	c.HadError, c.Erred, c.Inspects = w.hadError, w.erred, w.inspects()
+	c.HadError, c.Erred, c.Inspects = w.hadError, w.erred, w.sets.Inspects()
 }
 
 func (o *asking) Hides(stmts []effects.Statement, bind []byte) bool {
@@ -152,7 +152,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	}
 	text, hidden := &s.w.holdings.text, st.Splices && s.hidesText(st, bind)
 	can := s.customs().NoteUnnamed(st, bind, hidden)
-	text.watch.noteRun(st, hidden || text.ran && st.Fetches)
+	text.watch.NoteRun(st, hidden || text.ran && st.Fetches)
 	text.unasked = text.unasked || can.Text || text.ran && st.Fetches
 	if s.w.exposed != nil && (st.Splices || st.Fetches || s.w.firesText(st)) {
 		s.backend.doubtStatements()
@@ -166,7 +166,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 
 // settlesDoubts has the names that are in doubt read ahead of the next statements. If it returns false, the session is waiting for them.
 func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
-	if !s.w.holdings.text.watch.restored(s) {
+	if !s.hasItsSeed() {
 		return false
 	}
 	c, k := s.customs(), &s.w.doubts
@@ -184,7 +184,7 @@ func (s *Session) knowsWhatItMade() bool {
 	}
 	if s.customs().ReadTheRest() {
 		s.askWhatTextHolds()
-		s.w.holdings.text.watch.ask(s, exchange.Support, true)
+		s.w.holdings.text.watch.Ask(s.customs(), exchange.Support, true)
 		s.flush()
 	}
 	return true

@@ -86,9 +86,9 @@ func (w *work) leavesDeferred() bool {
 // sendMarkerFirst is sendMarker for those, which keep the client's lock_timeout.
 func (s *Session) sendMarkerFirst() {
 	const name = "lock_timeout"
-	s.run(setbatch.SQLCopy, exchange.Closing, []byte(keptPrefix+name), []byte(name))
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(setbatch.KeptPrefix+name), []byte(name))
 	s.sendMarker()
-	s.run(setbatch.SQLCopy, exchange.Closing, []byte(name), []byte(keptPrefix+name))
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(name), []byte(setbatch.KeptPrefix+name))
 }
 
 // excuseLongCommit comes ahead of the marker if the commit may first have to run triggers, or a WITH HOLD cursor to its end.

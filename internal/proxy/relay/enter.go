@@ -86,7 +86,9 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	}
 	w.tenure.Entered(r.frontier.Latest.Safe)
 	if w.Status() != wire.Failed {
-		w.queried = w.queried || effects.AnyQuery(stmts)
+		if !w.putBack.Queried() && effects.AnyQuery(stmts) {
+			w.putBack.Query()
+		}
 		s.sendBeforeStatements(stmts, bind)
 	}
 	return true
@@ -129,7 +131,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) step {
 		switch st := &stmts[i]; {
 		case w.plan.Read() && !effects.ProvenRead(st):
 			return step{kind: restartAsWrite}
-		case w.borrower != nil && !w.plan.Read() && !placing.StackableWrite(st): // what it has borrowed may no longer do
+		case w.sets.Borrower() != nil && !w.plan.Read() && !placing.StackableWrite(st): // what it has borrowed may no longer do
 			return step{kind: restartUnstacked}
 		case st.Kind != effects.Prepare && (w.history.Unmarked() && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.history.SentWhole()) && st.Flags&effects.Outside != 0):
 			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read

@@ -16,7 +16,7 @@ func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	if s.class.db.Analyzer().Builtin() {
 		f &^= probe.SettingsHash | probe.SequenceState // its defaults are fixed, and it keeps no reservations
 	} else if f&probe.SettingsHash != 0 {
-		f = f&^probe.SettingsHash | s.factsForHash()
+		f = f&^probe.SettingsHash | s.carrying().FactsForHash(s.w.history.Recovered() || s.w.flags&lasting != 0)
 	}
 	var e *expect
 	switch {

@@ -34,10 +34,9 @@ var protocolFates = []fated{
 	{derived, "txn: loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
-		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken borrower
-		unreported toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
+		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken
+		toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
 		defersQueryText`, "they steer a run that is over"},
-	{safelyLost, "attempt: triggersMaySet cursorsMaySet", "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 	{summedUp, "ending: discarded", "State"},
 	{summedUp, "triggers: defersNotices", "replied"},
 }

@@ -1,7 +1,7 @@
 package relay
 
 var settingsFates = []fated{
-	{byItsParts, "freeText: watch mirror; Session: user", ""},
+	{byItsParts, "freeText: watch mirror; Session: user; attempt: sets; restoration: putBack", ""},
 	{derived, "Settings: Settings Analyzer IdleTimeout Context Planned Storing Aspects agreed Schemas Isolation", "caches"},
 	{summedUp, "Doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "Doubts: newList", "made mayMake"},
@@ -10,7 +10,7 @@ var settingsFates = []fated{
 	{safelyLost, "User: hasTempSchema", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "User: compilesAnew", "it speaks of backends that are gone"},
 	{safelyLost, "User: pinnedBefore", "it chooses among ways that are all right"},
-	{safelyLost, "Doubts: foreseen hiding; restoration: queried early putOff putOffAt used fetchedEarly", "they steer a run that is over"},
-	{safelyLost, `Doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked;
-		Doubts: readsComputed; textWatch: owed lasting installs offered sown generator restore`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
+	{safelyLost, "Doubts: foreseen hiding; Restoration: queried early putOff putOffAt; restoration: used fetchedEarly; Attempt: borrower unreported owesHash denied", "they steer a run that is over"},
+	{safelyLost, `Doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt madeDeferrable; freeText: ran unasked; Attempt: triggersMaySet cursorsMaySet;
+		Doubts: readsComputed; Watch: owed lasting installs offered sown generator restore`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 }

@@ -10,7 +10,9 @@ import (
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/textwatch"
 	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/seed"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -19,7 +21,7 @@ import (
 
 // Free text in dynamic SQL can take a lock, make a temporary table, hold a cursor, listen or prepare, and no analysis shows it. So the epilogue
 // asks for all of those. Unless the text is in plain sight they are also asked for behind its statement, in case the backend is lost before then.
-// So are the session's statements. textwatch.go finds a seed and LOAD, and package listen UNLISTEN.
+// So are the session's statements. Package textwatch finds a seed and LOAD, and package listen UNLISTEN.
 
 var (
 	sqlAllHoldings   = session.Own(probe.AllHoldings)
@@ -31,18 +33,48 @@ type freeText struct {
 	ran     bool
 	unasked bool
 	found   session.Holdings // by the latest answer, whatever took them
-	watch   textWatch
+	watch   textwatch.Watch
 	mirror  listen.Mirror
 }
 
-// sendAhead readies the backend to show what unseen code does there. lasting is as for textWatch.
+// sendAhead readies the backend to show what unseen code does there. lasting is as for textwatch.Watch.
 func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
 	if s.listening.Any() {
 		s.runAheadOf(stmts, func(role exchange.Role) {
 			s.listening.MirrorAhead(&t.mirror, &s.w.delta, func(command []byte) { s.run(s.r.control(command), role) })
 		})
 	}
-	t.watch.sendAhead(s, stmts, lasting)
+	base := &s.backend.baseline
+	if plan, due := t.watch.Ahead(s.customs(), base, stmts, lasting); due {
+		s.runAheadOf(stmts, func(role exchange.Role) {
+			s.loadModules(plan.Modules, role)
+			t.watch.Send((*sender)(s), base, plan, role)
+		})
+	}
+}
+
+// hasItsSeed reports whether the client's next message may be sent. If not, the session is waiting for the watch to give its seed back.
+func (s *Session) hasItsSeed() bool {
+	w := s.w
+	if !w.holdings.text.watch.Owes() || w.Status() == wire.Failed || w.erred {
+		return true
+	}
+	if w.flight.Pending() == 0 {
+		w.holdings.text.watch.GiveBack(s.customs(), exchange.Support)
+	}
+	return s.caughtUp()
+}
+
+// gotWatched takes a row that answers the watch.
+func (s *Session) gotWatched(answer exchange.Reading, row *wire.Reader) {
+	switch w := s.w; w.holdings.text.watch.Read(s.customs(), &s.backend.baseline, answer, row) {
+	case seed.Reseeded:
+		if w.epilogue == sent {
+			w.epilogue = notSent
+		}
+	case seed.Spoilt:
+		s.doom.Seal(textwatch.ErrSpoilt)
+	}
 }
 
 // hidesText reports whether a statement's free text may be more than plain words and constants.

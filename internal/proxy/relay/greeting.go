@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -73,6 +74,6 @@ func (s *Session) needsRights() bool {
 // isAnyones reports whether a setting is known to take no right but, for a role, membership.
 func (s *Session) isAnyones(name string) bool {
 	a := s.class.db.Analyzer()
-	return lendable(name) || outline.AffectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
+	return settings.Lendable(name) || outline.AffectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
 		name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
 }

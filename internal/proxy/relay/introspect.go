@@ -59,7 +59,9 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 	if needs|hidden == 0 && flags&effects.Opaque == 0 || s.class.db.Analyzer().Builtin() {
 		return
 	}
-	lend := func(setting string, value any) { s.set(setting, new(string(asJSON(value))), true, exchange.Support) }
+	lend := func(setting string, value any) {
+		s.carrying().Set(setting, new(string(asJSON(value))), true, exchange.Support)
+	}
 	s.lendTally(needs, hidden)
 	if flags&effects.Opaque != 0 || hidden&effects.Statements != 0 {
 		s.exposeStatements(hidden&effects.Statements != 0, flags&effects.Opaque != 0)
@@ -88,7 +90,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if !w.inBlock() && w.Script.Active() {
 		return // the epilogue is next
 	}
-	if s.relistStatements(exchange.Support); w.holdings.text.watch.ask(s, exchange.Support, false) || w.exposed != nil {
+	if s.relistStatements(exchange.Support); w.holdings.text.watch.Ask(s.customs(), exchange.Support, false) || w.exposed != nil {
 		s.caughtUp()
 	}
 }
@@ -187,7 +189,7 @@ func (s *Session) fetchTally(objects bool) {
 
 func (s *Session) lendTally(needs, hidden effects.Needs) {
 	if needs&tally.StandbysUse != 0 {
-		s.set(probe.TallySetting, new(s.w.counters.Sum()), true, exchange.Support)
+		s.carrying().Set(probe.TallySetting, new(s.w.counters.Sum()), true, exchange.Support)
 	}
 	if hidden&(effects.ServerUse|effects.DatabaseUse) != 0 && s.standbysRead() {
 		s.warn(tally.WarnPrimaryAlone)

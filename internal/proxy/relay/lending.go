@@ -107,7 +107,7 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 		return false
 	}
 	if needs&effects.PIDSetting != 0 {
-		s.set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, exchange.Support)
+		s.carrying().Set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, exchange.Support)
 	}
 	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening.Any() {
 		s.signNotifications(stmts)
@@ -151,8 +151,8 @@ func (s *Session) lendCensus(needs effects.Needs) bool {
 	switch {
 	case needs&effects.Owners == 0:
 	case builtin:
-		s.set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, exchange.Support)
-		s.set(probe.ActivitySetting, new(string(c.Activity)), true, exchange.Support)
+		s.carrying().Set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, exchange.Support)
+		s.carrying().Set(probe.ActivitySetting, new(string(c.Activity)), true, exchange.Support)
 	default:
 		s.run(standin.ForgetActivity, exchange.Support)
 		if s.run(standin.Owners, exchange.Support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {

@@ -97,7 +97,6 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		}
 		w.snapshotTaken = w.snapshotTaken || effects.TakesSnapshot(st)
 		s.noteSettings(st, bind)
-		s.noteLateSets(st)
 		s.needCheck(st)
 		s.noteDraws(st)
 		w.noteSchemaAsked(st)

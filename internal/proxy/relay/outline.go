@@ -21,7 +21,7 @@ func (s *Session) outlineInto(t *outline.Txn) {
 	t.Now, t.Flags, t.Pin, t.Greeted = s.r.now, w.flags, s.pin, s.told != nil
 	t.Started, t.Executed, t.Block, t.InBlock, t.Failed = w.started, w.executed, w.HasBlock(), w.inBlock(), w.Status() == wire.Failed
 	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.plan.Read(), w.replica, w.stale
-	t.Snapshot, t.SnapshotTaken, t.Queried = w.snapshot, w.snapshotTaken, w.queried
+	t.Snapshot, t.SnapshotTaken, t.Queried = w.snapshot, w.snapshotTaken, w.putBack.Queried()
 }
 
 // source is an outline.Source.
@@ -51,7 +51,7 @@ func (o *serving) describe(r *reuse.Request) {
 	w, db := o.w, o.class.db
 	(*Session)(o).outlineInto(&r.Txn)
 	r.User, r.Needs, r.Class, r.DB, r.Reloads, r.Refreshes = &o.user, &w.needs, &o.class.reuse, &db.reuse, &db.reloads, db.Refreshes()
-	r.First, r.Server, r.Unreported = w.first, o, w.unreported
+	r.First, r.Server, r.Unreported = w.first, o, w.sets.Unreported()
 }
 
 func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.obstacle() == "" }

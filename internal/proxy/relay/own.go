@@ -18,13 +18,11 @@ type ownStatements uint16
 const (
 	owesIsolation  ownStatements = 1 << iota
 	heardSettings                // their hash, of its first write
-	owesSettings                 // see gotLoadedAt
 	putOffCheck                  // its client has been answered ahead of the schema check
 	lentSequences                // to the transaction
 	lentForSession               // see lendSequencesAhead
 	firedDeferred
 	owesLastvalAlone // it may have drawn on a sequence that has no name in its analysis
-	deniedInspection // see noteDenied
 	owesName         // it may have written what only a marker or a name would show its client for
 	namedClient
 )
@@ -67,7 +65,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
-	facts, putOff := w.tenure.AskAfter(s.asAttempt(), lasting)|w.owedIsolation()|w.owedSettings(), s.putsOffCheck()
+	facts, putOff := w.tenure.AskAfter(s.asAttempt(), lasting)|w.owedIsolation()|w.sets.OwedHash(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
 		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement

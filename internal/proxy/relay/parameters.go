@@ -19,7 +19,7 @@ func (s *Session) noteParameters() {
 	}
 	switch w.params = nil; {
 	case s.told != nil && s.told.Hash == b.reportedHash:
-	case w.borrower != nil:
+	case w.sets.Borrower() != nil:
 		w.params = s.eagerSettings().Agree(s.told, &s.backend.reported, s.backend.reportedHash)
 	default:
 		w.params = b.parameters()
@@ -27,7 +27,8 @@ func (s *Session) noteParameters() {
 	for _, st := range w.toRevise {
 		st.Parsed = s.reported()
 	}
-	w.unreported, w.toRevise = false, nil
+	w.sets.Reported()
+	w.toRevise = nil
 }
 
 // fixParameters comes ahead of a report. A session that has had all its replies may still be on

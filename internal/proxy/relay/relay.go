@@ -43,7 +43,7 @@ import (
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
-	"holdfast/internal/proxy/relay/setbatch"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/proxy/relay/switchover"
 	"holdfast/internal/proxy/relay/tally"
@@ -202,13 +202,11 @@ type Relay struct {
 
 	nextExpiry, nextLookups time.Duration
 
-	tokens       tokens
-	serial       uint64 // for marker tokens, and for statements that are not shared
-	scratch      []byte // for one outgoing message
-	sets         setbatch.Batch
-	names        []string         // for one prelude or one reading of settings
-	needed, kept session.Settings // for one prelude
-	leaders      []*Backend       // for one round of followCommits
+	tokens  tokens
+	serial  uint64 // for marker tokens, and for statements that are not shared
+	scratch []byte // for one outgoing message
+	sets    settings.Scratch
+	leaders []*Backend // for one round of followCommits
 
 	counters oversight.Counters
 	traffic  control.Traffic

@@ -90,15 +90,17 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.SettingValue:
 		s.gotValues(e.name, &row)
 	case exchange.PrivilegedValue:
-		s.gotPrivileged(e.name, row.Value())
+		if !s.carrying().GotPrivileged(e.name, row.Value()) {
+			w.epilogue = failed
+		}
 	case exchange.RoleOIDs:
-		s.gotRoles(&row)
+		s.carrying().GotRoles(&row)
 	case exchange.RoleTaken:
-		s.gotRoleTaken(e.name, row.Value())
+		s.carrying().GotRoleTaken(e.name, row.Value())
 	case exchange.AssignedSettings:
 		s.customs().GotUnnamed(e.role, row.Value())
 	case exchange.SettingSource:
-		s.gotSource(e, &row)
+		s.carrying().GotSource(e.name, e.role, &row)
 	case exchange.SequenceValue:
 		s.gotSequence(e.oid, row.Value())
 	case exchange.SequenceAndLastval:
@@ -142,7 +144,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.ChannelsAfterText:
 		s.gotChannels(row.Value())
 	case exchange.ModulesBeforeText, exchange.ModulesAfterText, exchange.SeedSown, exchange.SeedSampled, exchange.SeedRestored:
-		w.holdings.text.watch.read(s, e.reads, &row)
+		s.gotWatched(e.reads, &row)
 	}
 }
 

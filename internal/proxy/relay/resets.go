@@ -5,19 +5,20 @@ import (
 	"maps"
 	"slices"
 
-	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
+	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
-// A RESET returns to the value from the startup packet, which a shared backend did not get. The proxy
-// follows one that is a statement by itself. For one within other code, the session moves to
-// backends that log in with its value, and shares those with the sessions that have the same.
+// Here the relay carries out what package startup says of RESET.
+
+// restoration is what bears on when an attempt's snapshot is taken.
+type restoration struct {
+	putBack      startup.Restoration
+	used         bool // it has sent another statement than FETCH or MOVE
+	fetchedEarly bool // a query has written out the rows of a kept cursor, ahead of the snapshot
+}
 
 // keepsStartup reports whether statements may be sent. If not, the step must run again or the request has failed.
 func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
@@ -25,27 +26,13 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	if s.startup.Len() == 0 || w.Status() == wire.Failed || s.class.logins.Private() {
 		return true
 	}
-	if len(stmts) == 1 && stmts[0].IsSet && stmts[0].Flags&effects.ResetsAll != 0 && !s.mayResetAll() {
-		return false
-	}
-	var names []string
-	sure := ""
-	s.eachReset(stmts, bind, func(name string, surely bool) {
-		value, has := s.startup.Get(name)
-		if login, given := s.class.logins.Value(name); !has || given && login == value || name == control.IdleSessionTimeout ||
-			!surely && name == "application_name" { // which would give each client a pool
-			return
-		}
-		if names = append(names, name); surely {
-			sure = name
-		}
-	})
-	for _, name := range s.class.resetLate {
-		if (!w.started || !w.snapshotTaken) && s.startup.Has(name) && !s.class.logins.Startup().Has(name) { // a Parse may have begun the attempt
-			names = append(names, name)
+	if len(stmts) == 1 && stmts[0].IsSet && stmts[0].Flags&effects.ResetsAll != 0 {
+		if e := startup.RefusalOfResetAll(s.carrying(), s.class.logins.Startup()); e != nil {
+			s.refuse(e)
+			return false
 		}
 	}
-	switch {
+	switch names, sure := s.class.resetLate.Resets(s.outline(), s.class.logins.Startup(), stmts, bind); {
 	case names == nil:
 		return true
 	case s.pin == 0 && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
@@ -62,12 +49,9 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	case sure == "":
 		return true
 	case s.pin != 0 || w.flags&placing.Pinning != 0:
-		s.refuse(failure.Explained(errResetInCode(failure.CodeUnsupported, sure), "The session is tied to a server connection that did not log in with that value.", "Send RESET as a statement."))
+		s.refuse(startup.ErrTied(sure))
 	case s.caughtUp():
-		if !slices.Contains(s.class.resetLate, sure) {
-			s.class.resetLate = append(s.class.resetLate, sure)
-		}
-		e := failure.Explained(failure.Because(replay.BackendUnfit, errResetInCode(failure.CodeSerialization, sure)), "The transaction did not commit. The session now has other server connections, which can.", "Run the transaction again.")
+		e := s.class.resetLate.Refuse(sure)
 		if !w.commit.Covered() { // to leave the backend would make its outcome unknown, so the next transaction moves
 			s.refuse(e)
 			return false
@@ -76,70 +60,6 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 		s.fail(e)
 	}
 	return false
-}
-
-func errResetInCode(code, name string) *wire.Error {
-	return failure.New(code, `"%s" cannot be reset to its value from the startup packet here`, name)
-}
-
-// eachReset yields the settings that statements may reset other than by a RESET of their own, and whether that is worth an error.
-func (s *Session) eachReset(stmts []effects.Statement, bind []byte, yield func(name string, surely bool)) {
-	for i := range stmts {
-		st := &stmts[i]
-		if st.Kind == effects.Prepare {
-			continue
-		}
-		s.eachReset(s.executes(st), nil, yield)
-		if all := st.Hidden&effects.ResetsAllInCode != 0; all || st.RunsCode && st.Flags&(effects.Opaque|effects.Unparsed) == effects.Opaque && !s.w.started {
-			for name := range s.startup.All() {
-				yield(name, all && !session.Identity(name))
-			}
-		}
-		for _, set := range st.Sets {
-			surely := outline.ResetsInCode(set, bind)
-			if name, known := s.outline().SettingName(set, bind); known && (surely || set.MayBeNull) {
-				yield(name, surely || name != "application_name")
-			}
-		}
-	}
-}
-
-// passedOver yields the settings that RESET ALL may leave alone, since they are at their default for now. The commit brings back the value beneath.
-func (s *Session) passedOver(yield func(name string) bool) {
-	d := &s.w.delta
-	for c := range d.Each(session.LocalDefault) {
-		value, has := s.settings.Get(c.Name)
-		first, hasFirst := s.startup.Get(c.Name)
-		own := has && value != session.Blank && (!hasFirst || value != first) || d.Has(session.Assigned, c.Name)
-		if own && !session.Identity(c.Name) && !s.class.db.Analyzer().Builtin() && !yield(c.Name) {
-			return
-		}
-	}
-}
-
-// notePassedOver follows RESET ALL, and has those read back.
-func (s *Session) notePassedOver() {
-	for name := range s.passedOver {
-		if s.w.delta.Add(session.Assigned, name); !s.class.db.Analyzer().Inert(name) {
-			s.w.delta.Add(session.ByCode, name) // for its source
-		}
-	}
-}
-
-// mayResetAll refuses it if a local default is one from the startup packet, which the proxy has set like any other value.
-func (s *Session) mayResetAll() bool {
-	for name := range s.passedOver {
-		if first, has := s.startup.Get(name); has && !s.logsInWith(name, first) {
-			s.refuse(failure.Explained(errResetInCode(failure.CodeUnsupported, name), "RESET ALL would pass over it, since it has that value until the end of the transaction.", "Reset it by name, after the transaction."))
-			return false
-		}
-	}
-	return true
-}
-
-func (s *Session) logsInWith(name, value string) bool {
-	login, has := s.class.logins.Startup().Get(name)
-	return has && login == value
 }
 
 // joinWithStartup moves the session to the class whose backends also log in with its values for these settings.
@@ -159,4 +79,40 @@ func (s *Session) joinWithStartup(names []string) {
 	c.sessions++
 	old.leave(r.now)
 	s.class = c
+}
+
+// restoreStartup follows a RESET with the values from the startup packet.
+func (s *Session) restoreStartup(st *effects.Statement) {
+	if !startup.Undoes(&s.startup, st) || !s.w.flight.Open() && !s.w.HasBlock() && !s.w.backendBlock.Wrapped() {
+		return
+	}
+	s.w.putBack.Restore(s.carrying(), st, startup.Reset{
+		Logins: s.class.logins.Startup(), Last: s.w.Script.Active() && !s.w.Script.Unfinished(), MayStartOver: s.mayStartOver(), Command: s.r.control, Nothing: sqlNothing,
+	})
+}
+
+// putBackBefore sends the values that have been put off, unless the statements can do without them.
+func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
+	if r := &s.w.putBack; r.Owes() {
+		r.PutBackBefore(s.carrying(), stmts, onlyParsed)
+	}
+}
+
+// checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
+func (s *Session) checkSnapshot(stmts []effects.Statement) step {
+	w := s.w
+	if next := s.checkFetchedEarly(); next.kind != proceed && effects.AnyQuery(stmts) {
+		return next
+	}
+	if !w.putBack.TookSnapshot() || w.Status() == wire.Failed {
+		return step{}
+	}
+	// A client that has had no reply cannot tell when within its request the snapshot was taken.
+	tells := w.snapshot && w.journal.Told() && effects.AnyQuery(stmts) ||
+		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
+	return stepOf(w.putBack.Check(stmts, tells, s.mayStartOver(), s.pin != 0))
+}
+
+func (s *Session) mayStartOver() bool {
+	return s.movable() && s.w.flags&markable == 0 && !s.w.journal.Dropped()
 }

@@ -15,7 +15,7 @@ import (
 
 // runsAhead reports whether the request that ends at this place in the input need not be waited for.
 func (w *work) runsAhead(end int) bool {
-	return end < w.answeredTo && w.journal.Verifying() && w.HasBlock() && w.Status() == wire.InBlock && !w.hadError && !w.unreported
+	return end < w.answeredTo && w.journal.Verifying() && w.HasBlock() && w.Status() == wire.InBlock && !w.hadError && !w.sets.Unreported()
 }
 
 // runAhead takes the message that has just been sent for the end of the client's request.

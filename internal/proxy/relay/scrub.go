@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -13,7 +14,7 @@ import (
 )
 
 var sqlScrub = [...]*session.Statement{
-	sqlResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
+	settings.SQLResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
 }
 
 var sqlDeallocateAll = session.Own("DEALLOCATE ALL")

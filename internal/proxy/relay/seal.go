@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/seal"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -19,7 +20,7 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	if st.Flags&effects.SetsSequence != 0 {
 		s.r.seals.Setval(&w.draws, s.class.Database, !s.class.db.Analyzer().Builtin())
 	}
-	c := seal.Circumstances{Unseen: s.unseen(st), MayDefer: st.IsSet && w.mayDefer(), OpensCursor: mayOpenCursor(st), Quiet: w.owesNoReply()}
+	c := seal.Circumstances{Unseen: s.unseen(st), MayDefer: st.IsSet && w.mayDefer(), OpensCursor: settings.MayOpenCursor(st), Quiet: w.owesNoReply()}
 	for _, p := range w.portals.fetchedBy(st) {
 		c.ByPortal = c.ByPortal || slices.ContainsFunc(p.query.Statements, func(st effects.Statement) bool {
 			return len(st.Sequences) > 0 || st.Kind == effects.Execute || s.unseen(&st)

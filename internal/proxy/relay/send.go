@@ -162,7 +162,7 @@ func (s *Session) run(st *session.Statement, role exchange.Role, args ...[]byte)
 	st = s.underPath(st, role)
 	s.ensure(st, role)
 	portal := ownPortal
-	if role == exchange.Prelude && s.w.borrower == nil {
+	if role == exchange.Prelude && s.w.sets.Borrower() == nil {
 		portal = "" // the client has none yet, and this one needs no Close
 	}
 	m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portal), st.Alias)
@@ -200,8 +200,8 @@ type ownVariant struct {
 // The server would plan it again each time that the path leads to other schemas.
 func (s *Session) underPath(st *session.Statement, role exchange.Role) *session.Statement {
 	const most = 4096
-	key := ownVariant{st, s.backend.schemas}
-	if s.w.borrower != nil && (role == exchange.Support || role == exchange.Closing || role == exchange.Loan && s.w.executed) {
+	key := ownVariant{st, s.backend.given.Schemas()}
+	if s.w.sets.Borrower() != nil && (role == exchange.Support || role == exchange.Closing || role == exchange.Loan && s.w.executed) {
 		key.schemas = s.eager.Schemas
 	}
 	if key.schemas == 0 || !bytes.HasPrefix(st.Text, []byte("select")) {

@@ -80,7 +80,7 @@ func (w *work) standsAlone() bool {
 func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 	if w := s.w; len(s.sequences) > 0 && readsSequence(stmts) && w.comesFirstInTransaction(stmts) && !effects.AnyOf(stmts, effects.Opaque) {
 		text, _ := s.sequencesFor(stmts)
-		s.set(probe.SequenceSetting, &text, false, exchange.Prelude)
+		s.carrying().Set(probe.SequenceSetting, &text, false, exchange.Prelude)
 		s.send(syncMessage, exchange.Prelude)
 		w.own |= lentForSession
 	}
@@ -89,7 +89,7 @@ func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 // takeSequencesBack is part of the epilogue.
 func (s *Session) takeSequencesBack() {
 	if s.w.own.has(lentForSession) {
-		s.set(probe.SequenceSetting, nil, false, exchange.Epilogue)
+		s.carrying().Set(probe.SequenceSetting, nil, false, exchange.Epilogue)
 	}
 }
 
@@ -101,8 +101,8 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	}
 	text, doubted := s.sequencesFor(stmts)
 	w.own |= lentSequences
-	if s.set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.Analyzer().RunsDo() {
-		s.set(probe.DoubtedSetting, &doubted, true, exchange.Support)
+	if s.carrying().Set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.Analyzer().RunsDo() {
+		s.carrying().Set(probe.DoubtedSetting, &doubted, true, exchange.Support)
 		s.run(sqlSettleDoubted, exchange.Support)
 	}
 }
@@ -303,7 +303,7 @@ func (s *Session) readSequences() {
 			s.send(syncMessage, exchange.Optional)
 		}
 		if !s.w.flight.Open() {
-			s.borrowRoleAgain()
+			s.carrying().BorrowRoleAgain()
 		}
 		read, reads, args := sqlCurrval, exchange.SequenceValue, [][]byte{binary.BigEndian.AppendUint32(nil, oid)}
 		if together {

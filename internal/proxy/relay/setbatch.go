@@ -7,13 +7,6 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// set changes one setting on the backend, or with nil resets it.
-func (s *Session) set(name string, value *string, local bool, role exchange.Role) {
-	b := s.batch(local, role)
-	b.add(name, value)
-	b.Send()
-}
-
 // sender is a setbatch.Sender.
 type sender Session
 
@@ -24,26 +17,6 @@ func (o *sender) Run(st *session.Statement, role exchange.Role, args ...[]byte) 
 func (o *sender) Ask(st *session.Statement, role exchange.Role, reads exchange.Reading, name string, args ...[]byte) {
 	e := (*Session)(o).run(st, role, args...)
 	e.reads, e.name = reads, name
-}
-
-type setBatch struct {
-	*setbatch.Batch
-	s *Session
-}
-
-func (s *Session) batch(local bool, role exchange.Role) setBatch {
-	s.r.sets.Begin((*sender)(s), local, role)
-	return setBatch{&s.r.sets, s}
-}
-
-// add changes a setting, or with nil resets it.
-func (b setBatch) add(name string, value *string) {
-	if b.s.r.counters.SettingsApplied++; value != nil && b.s.isOtherRole(name, *value) {
-		b.addRole(name, *value)
-		return
-	}
-	b.s.backend.reuse.Define(name)
-	b.Add(name, value)
 }
 
 // gotValues takes the row that answers one statement of setbatch.Read.

@@ -18,7 +18,7 @@ import (
 func (s *Session) lendTargets(c *control.Census, builtin bool) {
 	targets, entries := signals.Among(c, s.key.PID, builtin)
 	if s.w.targets = targets; builtin {
-		s.set(probe.TargetsSetting, new(string(asJSON(entries))), true, exchange.Support)
+		s.carrying().Set(probe.TargetsSetting, new(string(asJSON(entries))), true, exchange.Support)
 	} else {
 		s.run(signals.Rights, exchange.Support, asJSON(c.Users), asJSON(entries)).reads = exchange.SignalRights
 	}

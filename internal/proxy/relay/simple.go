@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -196,7 +197,7 @@ func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bo
 		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
 		return false
 	}
-	return flags&markable != 0 || w.avoid.Distrusted() || s.undoesStartup(st) || s.customs().NeedsMarker(stmts)
+	return flags&markable != 0 || w.avoid.Distrusted() || startup.Undoes(&s.startup, st) || s.customs().NeedsMarker(stmts)
 }
 
 // failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.

@@ -131,7 +131,7 @@ func (s *Session) reported() *session.Parameters {
 // reviseLater has a new statement's Parsed corrected, if it is parsed under a
 // change that the backend has yet to report.
 func (s *Session) reviseLater(st *session.Statement) {
-	if w := s.w; w.unreported {
+	if w := s.w; w.sets.Unreported() {
 		w.toRevise = append(w.toRevise, st)
 	}
 }
@@ -181,8 +181,8 @@ func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role
 	}
 	swapped := s.parseSettingsOf(st, role)
 	for _, name := range swapped {
-		s.run(setbatch.SQLCopy, exchange.Support, []byte(keptPrefix+name), []byte(name))
-		s.set(name, parsedUnder(st, name), true, exchange.Support)
+		s.run(setbatch.SQLCopy, exchange.Support, []byte(setbatch.KeptPrefix+name), []byte(name))
+		s.carrying().Set(name, parsedUnder(st, name), true, exchange.Support)
 	}
 	var e *expect
 	if text := parsedText(st); st.SQL && text == nil {
@@ -195,12 +195,9 @@ func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role
 	}
 	e.st, e.name = st, name
 	for _, name := range swapped {
-		s.run(setbatch.SQLCopy, exchange.Support, []byte(name), []byte(keptPrefix+name))
+		s.run(setbatch.SQLCopy, exchange.Support, []byte(name), []byte(setbatch.KeptPrefix+name))
 	}
 }
-
-// keptPrefix starts the names of the settings that hold others' values during a Parse.
-const keptPrefix = session.ReservedPrefix + "kept_"
 
 // parseSettingsOf lists the settings that may differ from when st was first parsed.
 func (s *Session) parseSettingsOf(st *session.Statement, role exchange.Role) (names []string) {
@@ -210,7 +207,7 @@ func (s *Session) parseSettingsOf(st *session.Statement, role exchange.Role) (na
 	}
 	names = s.quietChanges(st)
 	for _, name := range session.ParseTime {
-		if w.unreported || st.Parsed.ParseHash != now.ParseHash && st.Parsed.Get(name) != now.Get(name) {
+		if w.sets.Unreported() || st.Parsed.ParseHash != now.ParseHash && st.Parsed.Get(name) != now.Get(name) {
 			names = append(names, name)
 		}
 	}
@@ -304,7 +301,9 @@ func (s *Session) asRunNow(st *session.Statement) *session.Statement {
 }
 
 // parsesUnseen reports whether a setting that affects parsing may have a value that the proxy does not know.
-func (s *Session) parsesUnseen() bool { return s.w.unreported || s.w.delta.Touches(isQuietParsing) }
+func (s *Session) parsesUnseen() bool {
+	return s.w.sets.Unreported() || s.w.delta.Touches(isQuietParsing)
+}
 
 // described takes a backend's description of a statement that it has just prepared.
 func (s *Session) described(e *expect, types, description []byte) {

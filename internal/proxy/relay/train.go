@@ -5,7 +5,7 @@ import "holdfast/internal/proxy/relay/exchange"
 // joinNext takes a Sync, and reports whether the attempt goes on past it. What was set for one transaction would not last.
 func (s *Session) joinNext(sync []byte) bool {
 	w := s.w
-	if w.train.Full() || !w.replica || w.erred || w.borrower != nil || w.delta.Len() > 0 {
+	if w.train.Full() || !w.replica || w.erred || w.sets.Borrower() != nil || w.delta.Len() > 0 {
 		return false
 	}
 	s.send(syncMessage, exchange.Support)

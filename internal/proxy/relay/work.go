@@ -18,6 +18,7 @@ import (
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/seal"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -135,18 +136,15 @@ type attempt struct {
 	backendStatus byte
 	own           ownStatements
 
-	flags          effects.Flags // of all its statements
-	before         risks         // as they were before the latest Query
-	query          *effects.Query
-	executed       bool               // a statement has been bound
-	snapshotTaken  bool               // by a statement, so that a query of the proxy's changes nothing
-	snapshot       bool               // it is repeatable read or serializable
-	borrower       *effects.Statement // the statement whose settings were set in its own transaction, if any
-	delta          session.Delta
-	triggersMaySet bool                 // a write of its may change a setting, perhaps only at the commit
-	cursorsMaySet  bool                 // the same for a cursor, whenever it is fetched
-	unreported     bool                 // it may have changed a setting that affects parsing since the last ReadyForQuery
-	toRevise       []*session.Statement // parsed since then
+	flags         effects.Flags // of all its statements
+	before        risks         // as they were before the latest Query
+	query         *effects.Query
+	executed      bool // a statement has been bound
+	snapshotTaken bool // by a statement, so that a query of the proxy's changes nothing
+	snapshot      bool // it is repeatable read or serializable
+	sets          settings.Attempt
+	delta         session.Delta
+	toRevise      []*session.Statement // parsed since then
 
 	ending
 	marks

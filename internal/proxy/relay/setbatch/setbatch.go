@@ -126,3 +126,6 @@ func Names(joined string) iter.Seq[string] { return strings.SplitSeq(joined, nam
 
 // SQLGet returns the statement that reads so many settings, at most AtOnce, whose names are ASCII.
 func SQLGet(n int) *session.Statement { return sqlGet[n] }
+
+// KeptPrefix starts the names of the settings that hold others' values for a while.
+const KeptPrefix = session.ReservedPrefix + "kept_"

@@ -1,11 +1,10 @@
-package relay
+package settings
 
 import (
 	"slices"
 	"strings"
 
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -22,9 +21,9 @@ type churn struct {
 	latest session.Settings // what the last of those needed
 }
 
-// lendable reports whether a setting is anyone's to change, and has the same
+// Lendable reports whether a setting is anyone's to change, and has the same
 // effect on a statement if it is set for the rest of the transaction just before it.
-func lendable(name string) bool {
+func Lendable(name string) bool {
 	switch name {
 	case "application_name", "search_path", "role", "row_security", "timezone", "datestyle", "intervalstyle",
 		"extra_float_digits", "bytea_output", "lc_monetary", "lc_numeric", "lc_time", "default_text_search_config",
@@ -35,44 +34,55 @@ func lendable(name string) bool {
 	return !strings.Contains(name, ".") && (strings.HasPrefix(name, "enable_") || strings.HasSuffix(name, "_cost"))
 }
 
-// borrows decides whether the needed settings are set only for the session's request.
-func (s *Session) borrows(needed *session.Settings, stmts []effects.Statement) bool {
+// Borrows decides whether the needed settings are set only for the session's request.
+func (c *Scope) Borrows(needed *session.Settings, stmts []effects.Statement) bool {
 	const threshold, most = 4, 8
-	w, c := s.w, &s.backend.churn
-	if needed.Within(&s.backend.settings) {
+	h := &c.Given.churn
+	if needed.Within(c.Held) {
 		return false
 	}
-	// A Query cannot share a transaction with the proxy's statement at no cost, unless it writes and so is wrapped anyway.
-	able := s.pin == 0 && len(stmts) == 1 && needed != &s.settings &&
-		(w.plan.Read() && w.stackable() && !w.Script.Active() || s.r.mayStackWrite(s.w) && placing.StackableWrite(&stmts[0])) &&
+	able := c.Pin == 0 && len(stmts) == 1 && needed != c.Settings &&
+		c.Host.MayBorrow(&stmts[0]) &&
 		!slices.ContainsFunc(stmts[0].Gets, func(get effects.Setting) bool { return get.Param != 0 })
-	if able && !needed.Within(&c.latest) {
-		c.score = min(c.score+1, most)
+	if able && !needed.Within(&h.latest) {
+		h.score = min(h.score+1, most)
 	} else {
-		c.score = max(c.score-2, 0)
+		h.score = max(h.score-2, 0)
 	}
 	if able {
-		c.latest.Keep(needed, func(string) bool { return true })
+		h.latest.Keep(needed, func(string) bool { return true })
 	}
-	return able && c.score >= threshold
+	return able && h.score >= threshold
 }
 
-// borrow sets, until the end of the transaction, the needed values that the backend lacks.
-func (s *Session) borrow(needed *session.Settings) {
+// Borrow sets, until the end of the transaction, the needed values that the backend lacks.
+func (c *Scope) Borrow(needed *session.Settings) {
 	role := exchange.Loan // the writes behind it are on their way to a commit, so the backend must not be given up
-	if s.w.plan.Read() {
+	if c.Read {
 		role = exchange.Prelude
 	}
-	batch := s.batch(true, role)
-	for name, value := range needed.Unlike(&s.backend.settings) {
+	batch := c.batch(true, role)
+	for name, value := range needed.Unlike(c.Held) {
 		batch.add(name, &value)
 	}
 	batch.Send()
 }
 
-// borrowRoleAgain comes ahead of what the proxy reads after the commit, which only the session's role may have the right to.
-func (s *Session) borrowRoleAgain() {
-	if role, has := s.settings.Get("role"); has && s.w.borrower != nil {
-		s.set("role", &role, true, exchange.Optional)
+// BorrowRoleAgain comes ahead of what the proxy reads after the commit, which only the session's role may have the right to.
+func (c *Scope) BorrowRoleAgain() {
+	if role, has := c.Settings.Get("role"); has && c.Attempt.borrower != nil {
+		c.Set("role", &role, true, exchange.Optional)
 	}
+}
+
+// Kept returns those of the session's settings that cannot be borrowed. The result is valid until the next call.
+func (c *Scope) Kept() *session.Settings {
+	c.Scratch.kept.Keep(&c.Eager.Settings, func(name string) bool { return !Lendable(name) })
+	return &c.Scratch.kept
+}
+
+// BorrowFor is Borrow for the statement with which a transaction begins.
+func (c *Scope) BorrowFor(st *effects.Statement, needed *session.Settings) {
+	c.Attempt.borrower = st
+	c.Borrow(needed)
 }

@@ -1,4 +1,4 @@
-package relay
+package settings
 
 import (
 	"bytes"
@@ -15,17 +15,17 @@ import (
 // If those cannot be told, the session keeps the backend that has them.
 
 // noteNumerals follows a statement that may change a setting for the session.
-func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name string, bind []byte) {
-	if !s.outline().MayBeReal(name) {
+func (c *Scope) noteNumerals(st *effects.Statement, set effects.Setting, name string, bind []byte) {
+	if !c.MayBeReal(name) {
 		return
 	}
-	n := s.w.delta.Numerals(name)
+	n := c.Delta.Numerals(name)
 	n.Derived = n.Derived || !st.SetsSure || set.MayBeNull || set.Reset || set.Resets || st.Kind != effects.Plain || len(st.Gets)+len(st.GetsOwn) > 0
 	// PostgreSQL's own only weigh plans, and code often puts back what it has read of those.
 	n.Computed = n.Computed || set.Precise || set.MayBeNull && outline.IsCustom(name) && !st.RunsCode
 	n.Computed = n.Computed || set.HandedOn && len(st.Tables) > 0 // the argument may be a row's
 	n.HandedOn = n.HandedOn || set.HandedOn
-	switch text := s.w.running(); {
+	switch text := c.Source.Running(); {
 	case set.ValueParam != 0 && len(bind) > 0:
 	case st.SetsSure && set.Param == 0 && set.ValueParam == 0: // the value follows the name, in what may be a long script
 		const near = 256
@@ -45,27 +45,27 @@ func (s *Session) noteNumerals(st *effects.Statement, set effects.Setting, name 
 }
 
 // exactValue returns what the session is to keep of a value that has been read back.
-func (s *Session) exactValue(name, shown string) string {
-	if !s.outline().MayBeReal(name) || !outline.IsReal(name) && !strings.ContainsAny(shown, ".e") {
+func (c *Scope) exactValue(name, shown string) string {
+	if !c.MayBeReal(name) || !outline.IsReal(name) && !strings.ContainsAny(shown, ".e") {
 		return shown
 	}
-	n := s.w.delta.Numerals(name)
-	n.Derived = n.Derived || s.w.delta.Any(session.ResetAll)
-	if s.w.delta.Has(session.Defaulted, name) {
+	n := c.Delta.Numerals(name)
+	n.Derived = n.Derived || c.Delta.Any(session.ResetAll)
+	if c.Delta.Has(session.Defaulted, name) {
 		n.Add([]byte(shown))
 	} else if n.Derived { // it may have stayed, or gone back
-		had, _ := s.settings.Get(name)
-		first, _ := s.startup.Get(name)
+		had, _ := c.Settings.Get(name)
+		first, _ := c.Startup.Get(name)
 		n.Add([]byte(had + " " + first))
 	}
 	value, known := n.Exact(shown)
 	switch {
 	case known:
 		return value
-	case s.backend != nil && s.hasRoomToPin():
-		s.w.doubts.LoseTrack()
+	case c.Backend != nil && c.Pool.RoomToPin():
+		c.Doubts.LoseTrack()
 	default:
-		s.doom.Seal(failure.StateLost(replay.SessionSettings, "the setting "+name))
+		c.Host.Doom(failure.StateLost(replay.SessionSettings, "the setting "+name))
 	}
 	return shown
 }

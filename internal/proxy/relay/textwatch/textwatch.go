@@ -1,0 +1,174 @@
+// Package textwatch finds out whether hidden text in dynamic SQL has set the seed of random(), or has loaded a library.
+//
+// No SQL shows a backend's seed or its libraries. So the backend gets a seed of the proxy's ahead of hidden text. Behind it, a sample
+// of random() must follow from that seed, and no prefix of settings may be new but for the database's own modules. Otherwise the session is pinned.
+// The sample has then drawn on the session's seed, which is given back before anything else runs.
+package textwatch
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"holdfast/internal/proxy/relay/custom"
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/setbatch"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/seed"
+	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
+)
+
+var (
+	sqlSow     = session.Own(probe.Sow, exchange.OIDText)
+	sqlSample  = session.Own(probe.Sample)
+	sqlDraw    = session.Own(probe.Draw, exchange.OIDInt8)
+	sqlModules = session.Own(probe.Modules)
+)
+
+// Watch is what an attempt knows of that.
+type Watch struct {
+	owed      bool // hidden text may have run since the last answer
+	lasting   bool // unseen code may run until the end, and is asked about only there
+	installs  bool // beside that, a statement may have made an extension, whose module the catalog lacks
+	offered   bool // the generator's seed has been sent
+	sown      bool // and the backend has taken it
+	generator seed.Generator
+	restore   *seed.Origin // the session's seed, until the backend has it again
+}
+
+// Baseline is what a backend keeps for it.
+type Baseline struct {
+	seeds    seed.Source
+	prefixes []string
+	asOf     effects.Version // of the catalog; zero until it has answered
+}
+
+// A Plan is what goes ahead of hidden text.
+type Plan struct {
+	Modules []uint32 // a function of each library that the backend must load first
+	lists   bool
+}
+
+// Ahead comes before statements that may run hidden text, or with none before the deferred triggers.
+// If they only may meet a trigger or a view that no catalog has, lasting spares each of them the questions.
+// If a plan is due, Send must follow.
+func (t *Watch) Ahead(c *custom.Scope, base *Baseline, stmts []effects.Statement, lasting bool) (p Plan, due bool) {
+	a := c.Analyzer
+	if c.Pin == session.Unnamed || c.Doubts.Opaque() || effects.AnyOf(stmts, effects.Opaque) || lasting && t.lasting && t.sown {
+		return Plan{}, false
+	}
+	unchecked := (t.owed || t.lasting) && t.sown
+	t.owed, t.lasting = t.owed || !lasting, t.lasting || lasting || effects.AnyOf(stmts, effects.Acquires) // a held cursor runs in the commit
+	if c.Flags&effects.Opaque != 0 {                                                                       // the session may have a seed by now
+		return Plan{}, false
+	}
+	// A library that is not known may take any prefix, whenever it is first used.
+	unknown := c.Backend.UnknownModules(a)
+	lists := !unchecked && a.ListsSettings() && (len(unknown) > 0 || base.asOf != a.Version() || c.Flags&effects.Schema != 0)
+	if lists {
+		p = Plan{unknown, true}
+	}
+	return p, true
+}
+
+// Send carries a plan out, once its modules have been sent.
+func (t *Watch) Send(to setbatch.Sender, base *Baseline, p Plan, role exchange.Role) {
+	if p.lists {
+		to.Ask(sqlModules, role, exchange.ModulesBeforeText, "")
+	}
+	if !t.sown {
+		next := base.seeds.Next()
+		t.offered, t.generator = true, seed.Sown(next)
+		to.Ask(sqlSow, role, exchange.SeedSown, "", asText(next))
+	}
+}
+
+func asText(value float64) []byte { return strconv.AppendFloat(nil, value, 'g', -1, 64) }
+
+// NoteRun follows a statement's Execute, which may come long after its Bind.
+func (t *Watch) NoteRun(st *effects.Statement, hidden bool) {
+	t.owed = t.owed || hidden && st.Flags&effects.Opaque == 0
+	t.installs = t.installs || t.lasting && !hidden && st.Validates && st.RunsCode
+}
+
+// Ask sends the questions, if they are owed, and reports whether it has. Nothing of the client's may follow until they are answered.
+func (t *Watch) Ask(c *custom.Scope, role exchange.Role, ending bool) bool {
+	switch {
+	case !t.owed && (!ending || !t.lasting), c.Pin == session.Unnamed, c.Doubts.Opaque():
+	case !t.offered, c.Flags&effects.Opaque != 0, !c.Analyzer.ListsSettings():
+		c.Doubts.LoseTrack()
+	default:
+		c.Sender.Ask(sqlModules, role, exchange.ModulesAfterText, "")
+		c.Sender.Ask(sqlSample, role, exchange.SeedSampled, "")
+		return true
+	}
+	return false
+}
+
+// SendAtEnd is part of the epilogue.
+func (t *Watch) SendAtEnd(c *custom.Scope) {
+	t.Ask(c, exchange.Epilogue, true)
+	t.GiveBack(c, exchange.Epilogue)
+}
+
+// GiveBack sends the session's seed, if that is owed.
+func (t *Watch) GiveBack(c *custom.Scope, role exchange.Role) {
+	if o := t.restore; o != nil {
+		c.Sender.Run(sqlSow, role, asText(o.Seed))
+		c.Sender.Ask(sqlDraw, role, exchange.SeedRestored, "", binary.BigEndian.AppendUint64(nil, uint64(o.Draws)))
+	}
+}
+
+// Read takes a row that answers any of that, and returns what has become of the seed.
+func (t *Watch) Read(c *custom.Scope, base *Baseline, answer exchange.Reading, row *wire.Reader) (found seed.Finding) {
+	a := c.Analyzer
+	switch answer {
+	case exchange.SeedSown:
+		t.sown = true
+	case exchange.SeedRestored:
+		t.restore = nil
+	case exchange.SeedSampled:
+		return t.gotSample(c, row)
+	case exchange.ModulesBeforeText:
+		base.prefixes, base.asOf = strings.Fields(string(row.Value())), a.Version()
+	case exchange.ModulesAfterText:
+		for prefix := range strings.FieldsSeq(string(row.Value())) {
+			if t.sown && !t.installs && !slices.Contains(base.prefixes, prefix) && !a.Installs(prefix) {
+				c.Doubts.LoseTrack()
+			}
+		}
+	}
+	return seed.Unchanged
+}
+
+func (t *Watch) gotSample(c *custom.Scope, row *wire.Reader) seed.Finding {
+	var sample seed.Sample
+	for i := range sample {
+		if value := row.Value(); len(value) == 8 {
+			sample[i] = math.Float64frombits(binary.BigEndian.Uint64(value))
+		}
+	}
+	if t.owed = false; !t.sown || t.restore != nil { // the text was skipped with the seed, or an earlier sample has told
+		return seed.Unchanged
+	}
+	found, origin := t.generator.Follow(sample)
+	if found == seed.Reseeded {
+		t.restore = &origin
+	}
+	if found != seed.Unchanged {
+		c.Doubts.LoseTrack()
+	}
+	return found
+}
+
+// ErrSpoilt ends a session whose seed cannot be given back.
+var ErrSpoilt = failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
+
+// Owes reports whether the session's seed has yet to be given back.
+func (t *Watch) Owes() bool { return t.restore != nil }
