@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/login"
@@ -46,7 +47,7 @@ type Backend struct {
 	notifications ring.Queue[heldNotification]
 	withheld      rounds.Withheld
 	warmth        warm.Warmth
-	parting       parting
+	parting       fence.Parting
 	life          lifesigns.Signs
 
 	users      []*Session // in the order of their messages; several only in a stack, or if one follows a commit

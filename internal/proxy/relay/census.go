@@ -16,7 +16,7 @@ const transit = 100 * time.Millisecond
 func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.Answer)) {
 	r.now = r.world.Now()
 	a := control.Answer{
-		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movedAt != 0 && r.now-r.movedAt < transit,
+		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movers.MovedAt() != 0 && r.now-r.movers.MovedAt() < transit,
 		Claimed: r.numbering.Contests(&q),
 	}
 	if a.Clients = r.countClients(q.Clients); q.Spare != nil {

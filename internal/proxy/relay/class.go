@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
 )
 
 // Identity is who a backend logs in as.
@@ -122,4 +123,21 @@ func (r *Relay) node(name string) (control.Node, bool) {
 		}
 	}
 	return control.Node{}, false
+}
+
+// rejoin is join for a session from another process. outdated stands in for the database's analyzer, if that has none.
+func (r *Relay) rejoin(l *Login, outdated *effects.Analyzer) (c *class) {
+	// A class that is here already knows of a later password or later defaults, if anything.
+	if c = r.classes[classKey{l.Who.User, l.Who.Database, l.Who.Profile}]; c != nil {
+		c.sessions++
+	} else {
+		l.Who.member = true
+		if c = r.join(l.Who); c.hasOIDs() {
+			r.refresh(c)
+		}
+	}
+	if c.snapshotDefault = c.snapshotDefault || l.SnapshotDefault; c.db.Analyzer() == nil {
+		c.db.StandIn(outdated)
+	}
+	return c
 }

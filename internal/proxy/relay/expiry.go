@@ -31,9 +31,7 @@ func (s *Session) becameIdle() {
 	}
 	r := s.r
 	s.notify()
-	if r.movable != nil {
-		r.movable[s] = struct{}{}
-	}
+	r.movers.Idle(s)
 	switch {
 	case s.request.UnderWay() || s.hub != nil:
 	case s.r.orders.Drains(s.key):

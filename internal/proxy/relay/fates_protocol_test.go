@@ -34,7 +34,7 @@ var protocolFates = []fated{
 	{derived, "txn: loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
 	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
-		passed ahead cutShort backendBlock backendStatus own query executed snapshotTaken
+		passed cutShort backendBlock backendStatus own query executed snapshotTaken
 		toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
 		defersQueryText`, "they steer a run that is over"},
 	{summedUp, "ending: discarded", "State"},

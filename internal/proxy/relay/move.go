@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"time"
 
 	"holdfast/internal/proxy/outbox"
@@ -10,10 +11,6 @@ import (
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
-
-// A session that is between transactions, and has neither a backend nor a hub,
-// is only a value, and can move to another process's relay by its checkpoint. Its commit
-// position need not go with it: the ticket that it takes there is later than any of its commits.
 
 // Moving is a session on its way to another relay.
 type Moving struct {
@@ -26,25 +23,13 @@ type Moving struct {
 }
 
 // BeginMoving has the relay note its sessions as they become able to move.
-func (r *Relay) BeginMoving() {
-	r.movable = make(map[*Session]struct{}, len(r.sessions))
-	for _, s := range r.sessions {
-		r.movable[s] = struct{}{}
-	}
-}
+func (r *Relay) BeginMoving() { r.movers.Begin(maps.Values(r.sessions)) }
 
 // Move offers at most n sessions to another process. Call it between turns. free gives a session a link that can
 // leave this one, if its own cannot. If pass returns true the link has gone, with a last checkpoint, and must not call the
 // session again. A session that either refuses is offered again after its next request.
 func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(Link) bool) {
-	for s := range r.movable {
-		if n == 0 {
-			return
-		}
-		if delete(r.movable, s); !s.mayMove() {
-			continue
-		}
-		n--
+	for s := range r.movers.Take(n, (*Session).mayMove) {
 		link, err := free(s.client.Link(), s)
 		if err != nil {
 			r.log.Debug("a session stays for now", "address", s.address, "error", err)
@@ -57,7 +42,7 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 			s.startKeeping()
 		}
 		if s.kept.HasValues() && pass(link) {
-			r.movedAt = r.world.Now()
+			r.movers.Moved(r.world.Now())
 			s.close()
 		}
 	}
@@ -94,34 +79,8 @@ func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, at
 		return nil, err
 	}
 	s.client = outbox.To(link)
-	// A class that is here already knows of a later password or later defaults, if anything.
-	if s.class = r.classes[classKey{m.Who.User, m.Who.Database, m.Who.Profile}]; s.class != nil {
-		s.class.sessions++
-	} else {
-		m.Who.member = true
-		if s.class = r.join(m.Who); s.class.hasOIDs() {
-			r.refresh(s.class)
-		}
-	}
-	c := s.class
-	if c.snapshotDefault = c.snapshotDefault || m.SnapshotDefault; c.db.Analyzer() == nil {
-		c.db.StandIn(outdated)
-	}
+	s.class = r.rejoin(&m.Login, outdated)
 	r.sessions[s.key] = s
 	s.inherit()
 	return s, nil
 }
-
-// Quit closes the backends and the feed of a relay that has no session left,
-// and will be given no more sessions or views.
-func (r *Relay) Quit() {
-	r.now = r.world.Now()
-	for _, b := range snapshot(r.backends) {
-		b.retire()
-	}
-	r.view = control.View{}
-	r.feed.Drop()
-}
-
-// Serving reports whether the relay knows a primary whose lease is live.
-func (r *Relay) Serving() bool { return r.serving() }

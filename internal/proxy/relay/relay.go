@@ -46,6 +46,7 @@ import (
 	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/proxy/relay/switchover"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/proxy/relay/timeline"
 	"holdfast/internal/proxy/replay"
@@ -159,8 +160,7 @@ type Relay struct {
 	classes   map[classKey]*class
 	databases map[string]*database
 	expiring  map[*Session]expiry
-	movable   map[*Session]struct{} // nil until BeginMoving
-	movedAt   time.Duration         // when a session last left for another relay
+	movers    takeover.Movers[*Session]
 	numbering pids.Numbering
 	signals   signals.Queue[*Session]
 	hubs      map[hubKey]*hub
@@ -375,3 +375,17 @@ func (r *Relay) abandonSilentPrimary() {
 		}
 	}
 }
+
+// Quit closes the backends and the feed of a relay that has no session left,
+// and will be given no more sessions or views.
+func (r *Relay) Quit() {
+	r.now = r.world.Now()
+	for _, b := range snapshot(r.backends) {
+		b.retire()
+	}
+	r.view = control.View{}
+	r.feed.Drop()
+}
+
+// Serving reports whether the relay knows a primary whose lease is live.
+func (r *Relay) Serving() bool { return r.serving() }

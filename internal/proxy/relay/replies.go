@@ -200,7 +200,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	case s.splitTrain():
 		return
-	case w.ahead > 0:
+	case w.ahead.Any():
 		s.diverged()
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/takeover"
-	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -205,16 +204,13 @@ func (s *Session) heldByProcess() *wire.Error {
 func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 	r, w, k, b := s.r, s.w, s.kept, s.kept.Backend()
 	c := &w.commit
-	if o.Marked = c.Token != 0 && c.Phase() != replay.Void; b != nil {
-		byItself := c.ByItself() || !b.replica && s.mayHaveWrittenUnmarked()
-		o.Uncovered, o.OnlyOutside = byItself || !c.Covered(), !byItself && !c.Covered()
-	}
-	o.Proven, o.RolledBack = o.Marked && c.Phase() == replay.Proven, w.closedBy != nil && c.Token == 0 && c.Failed() && !o.Uncovered
-	o.Locking = b != nil && !b.replica && !w.plan.Read() && w.released == nil && c.Phase() != replay.Proven
-	o.Replied = (o.Marked && !c.Failed() && w.flags&effects.Outside == 0 || o.RolledBack && !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0)) &&
-		w.flight.Asked() == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= takeover.MaxReply && !live.Script.Unfinished() && (w.closedBy == nil || !w.closedBy.Chain)
+	o.Note(c, takeover.Ending{
+		Sent: b != nil, MayHaveWritten: b != nil && !b.replica && s.mayHaveWrittenUnmarked(), MayLock: b != nil && !b.replica && !w.plan.Read() && w.released == nil,
+		Closed: w.closedBy != nil, ActsOutside: w.flags&effects.Outside != 0, Showable: !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0),
+		ReplyWhole: w.flight.Asked() == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= takeover.MaxReply && !live.Script.Unfinished() && (w.closedBy == nil || !w.closedBy.Chain) && k.HasValues(),
+	})
 	o.OnlyRead = s.listenerOnlyRead()
-	if o.Replied = o.Replied && k.HasValues(); o.MayCommit() || o.Locking {
+	if o.MayCommit() || o.Locking {
 		o.Doubt = control.Doubt{Backend: b.id, From: c.From}
 	}
 	if o.MayCommit() {

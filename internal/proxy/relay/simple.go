@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/shared/effects"
@@ -155,7 +156,7 @@ func (s *Session) runPiece() {
 	s.copyCursor(stmts, c.Text())
 	s.followIntrospection(stmts)
 	switch {
-	case last && !w.flight.Open() && leavesBlockAsItIs(&stmts[0]) && w.runsAhead(w.Pos()):
+	case last && !w.flight.Open() && replayqueue.LeavesBlockAsItIs(&stmts[0]) && w.runsAhead(w.Pos()):
 		s.runAhead()
 		s.closeScript()
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:

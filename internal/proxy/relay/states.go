@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/usage"
@@ -71,7 +72,7 @@ func (b *Backend) retire() {
 	if b.State >= pool.Closing {
 		return
 	}
-	b.parting = parting{b.r.now, b.mayHoldLocks()}
+	b.parting = fence.HangUp(b.r.now, b.mayHoldLocks())
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
 	b.queue, b.seqOwner, b.statements = ring.Queue[expect]{}, nil, map[string]*prepared{}

@@ -1,19 +1,11 @@
 package relay
 
 import (
-	"time"
-
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
-
-// parting is what a backend was like when the relay hung up on it.
-type parting struct {
-	at     time.Duration
-	locked bool
-}
 
 func (b *Backend) mayHoldLocks() bool {
 	return b.status != wire.Idle || b.queue.Len() > 0 || b.reuse.Tainted() || len(b.users) > 0
@@ -23,7 +15,7 @@ func (b *Backend) mayHoldLocks() bool {
 func (b *Backend) noteUnfenced() {
 	r, broken := b.r, b.mayHoldLocks()
 	if b.State >= pool.Closing {
-		broken = b.parting.locked && r.now-b.parting.at > fence.Delay
+		broken = b.parting.Unheard(r.now)
 	}
 	if broken && !b.replica && b.id.PID != 0 {
 		r.fences.Left(b.id, r.now)

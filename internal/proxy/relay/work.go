@@ -130,7 +130,7 @@ type attempt struct {
 	started       bool // the backend has been sent something of it
 	passed        int  // bytes of replies
 	flight        exchange.Flight
-	ahead         int  // requests in flight that a replay has not waited for
+	ahead         replayqueue.Ahead
 	cutShort      bool // by a timeout or a cancel
 	backendBlock  block.Backend
 	backendStatus byte

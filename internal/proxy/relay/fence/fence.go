@@ -14,14 +14,26 @@ import (
 // If the path to the primary's server breaks, the server keeps a backend's locks until its own keepalives fail.
 // The agent sees no reason to end it, since it still hears the proxy. So the proxy asks it to.
 
-// Delay is how long a server gets to close a connection, and an epoch to end, before that is asked.
-const Delay = time.Second
+// delay is how long a server gets to close a connection, and an epoch to end, before that is asked.
+const delay = time.Second
 
 // leftover is a backend whose connection has ended, and which may live on with locks.
 type leftover struct {
 	id  control.Backend
 	due time.Duration
 }
+
+// Parting is what a backend was like when the proxy hung up on it.
+type Parting struct {
+	at     time.Duration
+	locked bool
+}
+
+// HangUp notes that, and whether it may have had locks.
+func HangUp(now time.Duration, locked bool) Parting { return Parting{now, locked} }
+
+// Unheard reports whether such a backend may live on with them, since the server has been too slow to close the connection.
+func (p Parting) Unheard(closedAt time.Duration) bool { return p.locked && closedAt-p.at > delay }
 
 // List has all such backends. R is a handle on the role as which one has logged in. The zero value is ready.
 type List[R comparable] struct {
@@ -31,7 +43,7 @@ type List[R comparable] struct {
 
 // Left notes one that may have locks, and whose connection has ended now.
 func (l *List[R]) Left(id control.Backend, now time.Duration) {
-	*l.leftovers.Push() = leftover{id, now + Delay}
+	*l.leftovers.Push() = leftover{id, now + delay}
 }
 
 // Due takes off the list, and yields, those that the agent is to end by now. A verdict does that, unless the backend is committing.

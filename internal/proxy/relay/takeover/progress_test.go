@@ -1,6 +1,9 @@
 package takeover
 
 import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
+	"holdfast/internal/tools/testkit"
 )
 
 // fillIn gives each part of a value another content that is not zero.
@@ -46,5 +50,26 @@ func TestEveryFieldOfProgressIsEncoded(t *testing.T) {
 	r := checkpoint.NewReader(want.append(nil))
 	if got.read(r); r.Err() != nil || r.More() || !reflect.DeepEqual(got, want) {
 		t.Errorf("wrote\n%+v, and read\n%+v (%v)", want, got, r.Err())
+	}
+}
+
+// releasedProgress was written by commit ea48181. It has a value in every field, but for six flags.
+const releasedProgress = "a7dff67f0100000107000000090a010000012d0000001f1d270121222301292a01012b01056f75746572001f0c160110111201181901011a01056f7574657200" +
+	"013901013b01013d01470149014c484a4b4e4f01000001660000000174017601016c01016e41424301700801013f"
+
+func TestProgressHasTheBytesOfTheRelease(t *testing.T) {
+	released, err := hex.DecodeString(releasedProgress)
+	testkit.Must(t, err)
+	var p Progress
+	r := checkpoint.NewReader(released)
+	if p.read(r); r.Err() != nil || r.More() || !bytes.Equal(p.append(nil), released) {
+		t.Errorf("read %+v (%v), and wrote %x", p, r.Err(), p.append(nil))
+	}
+	if p.Torn || p.Cut || p.Owed || p.Proven || p.Cancelled || p.RolledBack || !p.Marked || !p.Restarts || !p.Replied || !p.Uncovered {
+		t.Errorf("the flags have moved: %+v", p)
+	}
+	got := fmt.Sprintf("%q %d %d %q %d %v", p.Doubt.Token, p.Live.Unread, p.Doubt.Backend.PID, p.Reply, p.Began.UnixMicro(), p.Drawn)
+	if want := `"L" 29 74 "t" 65 [57]`; got != want {
+		t.Errorf("read %s, and not %s", got, want)
 	}
 }
