@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
@@ -162,14 +163,14 @@ func (s *Session) sendEpilogue() {
 	if w.epilogue = sent; w.own.has(putOffCheck) {
 		s.checkSchema(exchange.Optional) // a failed block could not run it
 	}
-	s.endNotificationsAfter()
-	s.unmirrorChannels()
+	s.w.signed.SignOffAfter((*sender)(s), &s.w.commit)
+	w.holdings.text.mirror.Clear((*sender)(s))
 	w.holdings.text.watch.SendAtEnd(s.customs())
 	s.carrying().ReadSettings(exchange.Epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(exchange.Epilogue)
 	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.sets.Inspects() { // even plain DDL, by a default search path
-		s.readHoldings()
+		leftover.Ask((*sender)(s), s.class.db.Analyzer().Builtin(), w.holdings.text.ran)
 		s.listLocksAtEnd()
 	}
 	if w.commit.Risk().Barrier {

@@ -27,9 +27,7 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 		return
 	}
 	w.holdings.cursor = c
-	s.run(cursors.Scrolls, exchange.Closing, []byte(c.Name())).reads = exchange.CursorScrolls
-	s.send(s.r.named(wire.Describe, 'P', c.Name()), exchange.Closing).reads = exchange.CursorRows
-	s.send(c.Execute(), exchange.Closing).reads = exchange.CursorRows
+	c.Read((*sender)(s))
 }
 
 // copiedCursor comes before the commit. If it returns false, the session is waiting or starts over.
@@ -54,29 +52,6 @@ func (s *Session) declareAgain() {
 	s.r.cursors.Refuse(s.w.holdings.cursor)
 	s.w.cursorUnfit = true
 	s.rerun()
-}
-
-// sendRows has the backend read rows back into values, for a statement that begins as given. formats is the end of a Bind.
-func (s *Session) sendRows(start string, result *session.Result, rows [][]byte, formats []byte, role exchange.Role) *expect {
-	q := cursors.ReadBack(start, result, rows, formats, ownPortal)
-	bind := func(once cursors.Once) {
-		s.sendClose('S', cursors.RowsStatement, role) // an error may have left it
-		s.send(once.Parse, role)
-		s.send(once.Bind, role)
-	}
-	if q.MayHaveNulls {
-		bind(cursors.SaveArrayNulls)
-		s.carrying().Set("array_nulls", new("on"), true, role)
-	}
-	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
-	if bind(q.Once); q.MayHaveNulls {
-		s.send(cursors.RestoreArrayNulls, role)
-		s.sendClose('P', cursors.ArrayNullsPortal, role)
-	}
-	s.send(executeOwnPortal, role)
-	s.send(closeOwnPortal, role).reads = exchange.PortalClosed
-	s.sendClose('S', cursors.RowsStatement, role)
-	return s.backend.queue.At(s.backend.queue.Len() - 3)
 }
 
 // returnsCursors reports whether statements need the session's cursors on its backend. A rollback would close those
@@ -120,11 +95,7 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		role = exchange.Prelude
 		s.run(sqlBeginPrelude, role)
 	}
-	s.cursors.Return(&s.r.cursors, ahead, func(start string, c *session.Result, move []byte) {
-		if s.sendRows(start, c, c.Rows, noParameters, role); move != nil {
-			s.run(s.r.control(move), role)
-		}
-	})
+	s.cursors.Return((*sender)(s), role, &s.r.cursors, ahead)
 	if ahead {
 		s.run(sqlCommit, role)
 		s.w.flight.Committed()

@@ -164,13 +164,10 @@ func (s *Session) writtenOut(q *effects.Query, more bool, result *session.Result
 		s.refuse(cursors.ErrEncoding)
 	case !s.join(q, more):
 	case need == cursors.Show:
-		for name := range result.Shaping.All() {
-			e := s.run(s.r.control([]byte("SHOW "+name)), exchange.Support)
-			e.reads, e.name = exchange.OutputSetting, name
-		}
+		cursors.AskShaping((*sender)(s), result)
 		s.caughtUp()
 	default:
-		s.sendRows("", result, answer.Rows(), formats, exchange.Support).reads = exchange.RewrittenRows
+		cursors.ReadBack((*sender)(s), "", result, answer.Rows(), formats, exchange.Support, exchange.RewrittenRows)
 		s.giveUpSnapshot()
 		s.caughtUp()
 	}

@@ -24,7 +24,6 @@ import (
 // So are the session's statements. Package textwatch finds a seed and LOAD, and package listen UNLISTEN.
 
 var (
-	sqlAllHoldings   = session.Own(probe.AllHoldings)
 	sqlHoldingsSoFar = session.Own(probe.HoldingsSoFar)
 )
 
@@ -41,7 +40,7 @@ type freeText struct {
 func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool) {
 	if s.listening.Any() {
 		s.runAheadOf(stmts, func(role exchange.Role) {
-			s.listening.MirrorAhead(&t.mirror, &s.w.delta, func(command []byte) { s.run(s.r.control(command), role) })
+			s.listening.MirrorAhead(&t.mirror, &s.w.delta, (*sender)(s), role)
 		})
 	}
 	base := &s.backend.baseline

@@ -14,7 +14,7 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// introspection is what an attempt keeps for that.
+// introspection is what an attempt keeps so that a session which looks at itself sees what the proxy has for it, and not what its backend happens to have.
 type introspection struct {
 	counters tally.Gathered
 	exposed  []namedStatement // the session's, when code that may change them was sent; nil once they have been read back
@@ -47,7 +47,7 @@ func (s *Session) readyToIntrospect(stmts []effects.Statement) bool {
 	case hidden&effects.Channels != 0 && s.listening.Any():
 		s.refuse(standin.ErrHiddenChannels)
 		return false
-	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.class.logins.Private() && !s.wantsPrimaryStatistics():
+	case hidden&effects.Sources != 0 && s.startup.Len() > 0 && !s.class.logins.Private() && !s.statistics().PrimaryOnly:
 		s.refuse(standin.ErrHiddenSources)
 		return false
 	}
@@ -60,9 +60,13 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 		return
 	}
 	lend := func(setting string, value any) {
-		s.carrying().Set(setting, new(string(asJSON(value))), true, exchange.Support)
+		s.carrying().Set(setting, new(string(exchange.JSON(value))), true, exchange.Support)
 	}
-	s.lendTally(needs, hidden)
+	if s.w.counters.Lend((*sender)(s), needs); hidden != 0 {
+		if warning := s.statistics().Warning(hidden); warning != nil {
+			s.warn(warning)
+		}
+	}
 	if flags&effects.Opaque != 0 || hidden&effects.Statements != 0 {
 		s.exposeStatements(hidden&effects.Statements != 0, flags&effects.Opaque != 0)
 	}
@@ -83,7 +87,12 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if w.Status() == wire.Failed || effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed) {
 		return
 	}
-	s.followCounters(stmts)
+	needs, hidden, _ := s.needsOf(stmts)
+	s.w.counters.Follow(needs | hidden)
+	if needs&effects.ResetsUse != 0 && !s.class.db.Analyzer().Builtin() && !s.statistics().PrimaryOnly {
+		s.run(tally.Resets, exchange.Support).reads = exchange.CountersReset
+		s.caughtUp()
+	}
 	if w.inBlock() || !w.Script.Active() && !effects.AnyOf(stmts, effects.OwnTransaction) {
 		s.askWhatTextHolds()
 	}
@@ -102,11 +111,9 @@ func inHex[T string | []byte](text T) string { return hex.EncodeToString([]byte(
 // If not, the session is parked or the request has failed.
 func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
 	r, w := s.r, s.w
-	if len(r.view.Nodes) < 2 || s.wantsPrimaryStatistics() {
-		needs &^= tally.StandbysUse
-	}
-	if hidden&effects.ObjectUse != 0 && s.standbysRead() {
-		s.refuse(tally.ErrHidden)
+	needs, refusal := s.statistics().Admit(needs, hidden)
+	if refusal != nil {
+		s.refuse(refusal)
 		return false
 	}
 	if w.counters.WantsFlush(needs|hidden, s.since, s.class.db.flushedAt, r.now) && !r.flushBackends(s.class.db, &w.counters) || r.resetting > 0 && needs&tally.StandbysUse != 0 {
@@ -124,12 +131,12 @@ func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
 	return false
 }
 
-func (s *Session) wantsPrimaryStatistics() bool {
+func (s *Session) statistics() tally.Scope {
 	value, has := s.settings.Get(probe.StatisticsSetting)
 	if !has {
 		value, _ = s.class.logins.Value(probe.StatisticsSetting)
 	}
-	return value == "primary"
+	return tally.Scope{Nodes: len(s.r.view.Nodes), ReplicaReads: s.r.cfg.ReplicaReads, PrimaryOnly: value == "primary"}
 }
 
 // flushBackends has the database's backends publish what they have counted, and reports whether they have.
@@ -185,30 +192,6 @@ func (s *Session) fetchTally(objects bool) {
 		w.counters.Got(sum, objects)
 		s.wake()
 	})
-}
-
-func (s *Session) lendTally(needs, hidden effects.Needs) {
-	if needs&tally.StandbysUse != 0 {
-		s.carrying().Set(probe.TallySetting, new(s.w.counters.Sum()), true, exchange.Support)
-	}
-	if hidden&(effects.ServerUse|effects.DatabaseUse) != 0 && s.standbysRead() {
-		s.warn(tally.WarnPrimaryAlone)
-	}
-}
-
-// standbysRead reports whether the session's statistics should have reads that the primary has not counted.
-func (s *Session) standbysRead() bool {
-	return len(s.r.view.Nodes) > 1 && s.r.cfg.ReplicaReads && !s.wantsPrimaryStatistics()
-}
-
-// followCounters comes behind statements that may have reset counters, or asked for new ones.
-func (s *Session) followCounters(stmts []effects.Statement) {
-	needs, hidden, _ := s.needsOf(stmts)
-	s.w.counters.Follow(needs | hidden)
-	if needs&effects.ResetsUse != 0 && !s.class.db.Analyzer().Builtin() && !s.wantsPrimaryStatistics() {
-		s.run(tally.Resets, exchange.Support).reads = exchange.CountersReset
-		s.caughtUp()
-	}
 }
 
 // resetStandbys takes the row of tally.Resets.

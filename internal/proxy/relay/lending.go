@@ -3,7 +3,6 @@ package relay
 import (
 	"slices"
 	"strconv"
-	"time"
 
 	"holdfast/internal/proxy/relay/altersystem"
 	"holdfast/internal/proxy/relay/exchange"
@@ -11,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/proxy/relay/standin"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -142,25 +142,13 @@ func (s *Session) takeCensus(q control.Question) *control.Census {
 
 func (s *Session) lendCensus(needs effects.Needs) bool {
 	b, builtin := s.backend, s.class.db.Analyzer().Builtin()
-	q := standin.Question(needs, b.id.Node, s.told.Get("server_encoding"))
-	c := s.takeCensus(q)
+	c := s.takeCensus(standin.Question(needs, b.id.Node, s.told.Get("server_encoding")))
 	if c == nil {
 		return false
 	}
-	standin.AddSelf(c, b.id.PID, s.key.PID)
-	switch {
-	case needs&effects.Owners == 0:
-	case builtin:
-		s.carrying().Set(probe.OwnersSetting, new(string(asJSON(c.Owners))), true, exchange.Support)
-		s.carrying().Set(probe.ActivitySetting, new(string(c.Activity)), true, exchange.Support)
-	default:
-		s.run(standin.ForgetActivity, exchange.Support)
-		if s.run(standin.Owners, exchange.Support, asJSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); q.Activity {
-			s.run(standin.Activity, exchange.Support, c.Activity)
-		}
-	}
+	standin.LendCensus((*sender)(s), c, needs, control.Owner{Backend: b.id.PID, Session: s.key.PID, Sure: true}, builtin)
 	if c.Activity, s.r.scratch = nil, small(s.r.scratch); needs&effects.Signals != 0 {
-		s.lendTargets(c, builtin)
+		s.w.targets = signals.Lend((*sender)(s), c, s.key.PID, builtin)
 	}
 	return true
 }
@@ -178,4 +166,20 @@ func (s *Session) namesNoSession(bind []byte) bool {
 		return false
 	}
 	return c != nil
+}
+
+// A sender is also an exchange.Sender.
+
+func (o *sender) Command(text []byte) *session.Statement { return o.r.control(text) }
+
+func (o *sender) Lend(name, value string, role exchange.Role) {
+	(*Session)(o).carrying().Set(name, &value, true, role)
+}
+
+func (o *sender) Message(msg []byte, role exchange.Role, reads exchange.Reading) {
+	(*Session)(o).send(msg, role).reads = reads
+}
+
+func (o *sender) Close(kind byte, name string, role exchange.Role) {
+	(*Session)(o).sendClose(kind, name, role)
 }

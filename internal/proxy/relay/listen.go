@@ -3,13 +3,12 @@ package relay
 import (
 	"cmp"
 
-	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
-	"holdfast/internal/shared/wire"
 )
 
 // hubKey is what listeners must have in common to share a connection.
@@ -23,8 +22,9 @@ type listener = listen.Listener[*Session, waiter]
 
 // hub is a listen.Hub and its listen.Line. It gets its backend by being the client of a session of its own.
 type hub struct {
-	ownLink
 	*listen.Hub[*Session, waiter]
+	r       *Relay
+	link    outbox.Loop
 	key     hubKey
 	session *Session
 	refused []*class // as which it could not listen again
@@ -102,7 +102,7 @@ func (r *Relay) hubFor(s *Session) *hub {
 	key := hubKey{s.class.db, s.told.Lexing.Encoding}
 	h := r.hubs[key]
 	if h == nil {
-		h = &hub{ownLink: ownLink{r: r}, key: key}
+		h = &hub{r: r, link: outbox.NewLoop(&r.hubNews), key: key}
 		h.Hub = listen.NewHub[*Session](h, key.encoding)
 		r.hubs[key] = h
 		h.open(s.class.Identity)
@@ -167,9 +167,7 @@ func (r *Relay) tendHubs() {
 	}
 	r.hubNews = false
 	for key, h := range r.hubs {
-		for len(h.output) > 0 {
-			msg := h.output[:wire.Size(h.output)]
-			h.output = h.output[len(msg):]
+		for msg := h.link.Next(); msg != nil; msg = h.link.Next() {
 			h.Read(msg)
 		}
 		h.closeGap()
@@ -201,22 +199,7 @@ func (h *hub) fail() {
 	}
 }
 
-var sqlChannels = session.Own(probe.Channels)
-
-// unmirrorChannels begins the epilogue. The rest of that finds only the channels that hidden text itself has added.
-func (s *Session) unmirrorChannels() {
-	m := &s.w.holdings.text.mirror
-	if !m.Any() {
-		return
-	}
-	s.run(sqlChannels, exchange.Epilogue).reads = exchange.ChannelsAfterText
-	for _, command := range m.Clear() {
-		s.run(s.r.control(command), exchange.Epilogue)
-	}
-	s.send(syncMessage, exchange.Epilogue)
-}
-
-// gotChannels takes the row of sqlChannels.
+// gotChannels takes the row that Mirror.Clear asks for.
 func (s *Session) gotChannels(list []byte) {
 	if w := s.w; !s.listening.GotMirrored(&w.holdings.text.mirror, &w.delta, parseStatements(list), w.commit.Failed() && w.commit.ByItself()) {
 		s.missNotifications()

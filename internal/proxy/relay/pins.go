@@ -4,11 +4,9 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/cursors"
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
@@ -66,19 +64,6 @@ func (s *Session) mayHaveAcquired() bool {
 		path += *value
 	}
 	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.Read() || strings.Contains(path, "pg_temp"))
-}
-
-var sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
-
-func (s *Session) readHoldings() {
-	switch {
-	case s.class.db.Analyzer().Builtin():
-		s.run(sqlBuiltinHoldings, exchange.Epilogue).reads = exchange.Holdings
-	case s.w.holdings.text.ran:
-		s.run(sqlAllHoldings, exchange.Epilogue).reads = exchange.HoldingsOfText
-	default:
-		s.run(sqlHoldings, exchange.Epilogue).reads = exchange.Holdings
-	}
 }
 
 // noteFailed follows a statement that has failed with an error other than a mistake in its text. No rollback

@@ -25,7 +25,7 @@ func (h *hub) open(who Identity) {
 		client.Settings.Set("client_encoding", h.key.encoding)
 		h.session = h.r.NewSession(&client)
 		h.session.hub = h
-		h.session.Start(&h.ownLink, who)
+		h.session.Start(&h.link, who)
 	})
 }
 

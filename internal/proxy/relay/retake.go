@@ -16,8 +16,9 @@ import (
 
 // lockClaim carries out an advisory.Claim.
 type lockClaim struct {
-	ownLink
 	advisory.Claim
+	r       *Relay
+	link    outbox.Loop
 	session *Session
 	deputy  *Session
 	from    *Backend // that had the locks, if it is lost
@@ -26,7 +27,7 @@ type lockClaim struct {
 }
 
 func (r *Relay) newClaim(s *Session, from *Backend) *lockClaim {
-	c := &lockClaim{ownLink: ownLink{r: r}, session: s, from: from}
+	c := &lockClaim{r: r, link: outbox.NewLoop(&r.hubNews), session: s, from: from}
 	r.claims = append(r.claims, c)
 	return c
 }
@@ -100,7 +101,7 @@ func (c *lockClaim) appointDeputy() *Session {
 	r, s := c.r, c.session
 	s.class.sessions++
 	c.deputy = &Session{
-		r: r, client: outbox.To(&c.ownLink), class: s.class, since: r.now, seen: proof.NewSight(&r.frontier), retakes: c,
+		r: r, client: outbox.To(&c.link), class: s.class, since: r.now, seen: proof.NewSight(&r.frontier), retakes: c,
 		startup: s.startup.Clone(), settings: s.settings.Clone(), told: s.told, greeted: s.greeted,
 	}
 	return c.deputy
@@ -131,7 +132,7 @@ func (c *lockClaim) advance() {
 	case advisory.Retake:
 		c.appointDeputy().Receive(c.Request())
 	case advisory.Check:
-		if deputy.backend != c.to || !c.Retaken(c.output, &r.frontier) {
+		if deputy.backend != c.to || !c.Retaken(c.link.Output(), &r.frontier) {
 			c.refuse()
 		}
 	}

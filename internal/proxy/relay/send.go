@@ -17,7 +17,7 @@ import (
 
 const (
 	// ownPortal keeps the proxy's statements off the client's unnamed portal.
-	ownPortal = session.ReservedPrefix + "portal"
+	ownPortal = exchange.OwnPortal
 	// noStatement is never prepared.
 	noStatement = session.ReservedPrefix + "none"
 )
@@ -42,7 +42,6 @@ var (
 	sqlCurrval           = session.Own(probe.Currval, exchange.OIDRegclass)
 	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, exchange.OIDRegclass)
 	sqlLastval           = session.Own(probe.Lastval)
-	sqlHoldings          = session.Own(probe.Holdings)
 
 	syncMessage  = wire.Begin(nil, wire.Sync)
 	flushMessage = wire.Begin(nil, wire.Flush)

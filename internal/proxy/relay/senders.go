@@ -13,11 +13,7 @@ func (s *Session) signNotifications(stmts []effects.Statement) {
 	}
 	w := s.w
 	lone := !w.inBlock() && w.Script.Active() && len(w.Script.Query().Statements) == 1 && !effects.AnyOf(stmts, effects.Unparsed)
-	st, args, command := w.signed.Sign(s.key.PID, w.snapshotTaken || lone || effects.TakesSnapshot(&stmts[0]))
-	if st == nil {
-		st = s.r.control(command)
-	}
-	s.run(st, exchange.Support, args...)
+	w.signed.Sign((*sender)(s), s.key.PID, w.snapshotTaken || lone || effects.TakesSnapshot(&stmts[0]))
 }
 
 // endNotifications comes before the commit.
@@ -32,15 +28,7 @@ func (s *Session) endNotifications() {
 	if s.w.flags&effects.Deferred != 0 && !s.w.leavesDeferred() {
 		s.run(sqlFireDeferred, exchange.Closing)
 	}
-	st, args := s.w.signed.SignOff(s.w.holdings.SignOff(s.class.db.Name(), &s.r.cfg.AuthorKey))
-	s.run(st, exchange.Closing, args...)
-}
-
-// endNotificationsAfter follows a commit that could not have that last, before another session has the backend.
-func (s *Session) endNotificationsAfter() {
-	if w := s.w; w.signed.Owes() && (!w.commit.Failed() || w.commit.ByItself()) {
-		s.run(listen.SignOffAfter, exchange.Epilogue)
-	}
+	s.w.signed.SignOff((*sender)(s), s.w.holdings.SignOff(s.class.db.Name(), &s.r.cfg.AuthorKey))
 }
 
 // copyNotification follows the first execution of a statement that notifies.

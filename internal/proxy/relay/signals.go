@@ -1,33 +1,16 @@
 package relay
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
 	"holdfast/internal/proxy/pool"
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
-
-// lendTargets tells the statement which PIDs are the proxy's business.
-func (s *Session) lendTargets(c *control.Census, builtin bool) {
-	targets, entries := signals.Among(c, s.key.PID, builtin)
-	if s.w.targets = targets; builtin {
-		s.carrying().Set(probe.TargetsSetting, new(string(asJSON(entries))), true, exchange.Support)
-	} else {
-		s.run(signals.Rights, exchange.Support, asJSON(c.Users), asJSON(entries)).reads = exchange.SignalRights
-	}
-}
-
-func asJSON(v any) []byte {
-	data, _ := json.Marshal(v) // they are numbers and strings
-	return data
-}
 
 // askedForSignal acts on a notice that is a request for one, and reports whether it is.
 func (s *Session) askedForSignal(msg []byte) bool {

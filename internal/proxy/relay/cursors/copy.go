@@ -76,8 +76,7 @@ func (c *Copy) Take(msg []byte) {
 	}
 }
 
-// Scrolls asks how a cursor has been declared.
-var Scrolls = session.Own(probe.Scrolls, exchange.OIDText)
+var sqlScrolls = session.Own(probe.Scrolls, exchange.OIDText)
 
 // Spoil says that a reply was too large to be taken.
 func (c *Copy) Spoil() { c.unfit = true }
@@ -113,8 +112,13 @@ func (k *Kept) Copy(d Declaration, store *Store, memory int) *Copy {
 // Name is the cursor's.
 func (c *Copy) Name() string { return c.cursor.Name }
 
-// Execute is the message that reads its rows.
-func (c *Copy) Execute() []byte { return execute(c.cursor.Name, mostCursorRows+1) }
+// Read asks for the cursor's kind and rows, for GotScrolls and Take.
+func (c *Copy) Read(to exchange.Sender) {
+	name := c.cursor.Name
+	to.Ask(sqlScrolls, exchange.Closing, exchange.CursorScrolls, "", []byte(name))
+	to.Message(wire.AppendText(nil, wire.Describe, "P"+name), exchange.Closing, exchange.CursorRows)
+	to.Message(execute(name, mostCursorRows+1), exchange.Closing, exchange.CursorRows)
+}
 
 // Open reports whether Finish is yet to succeed.
 func (c *Copy) Open() bool { return c != nil && !c.closed }

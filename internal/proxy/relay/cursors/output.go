@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -54,7 +55,7 @@ type Need uint8
 const (
 	Nothing  Need = iota
 	Encoding      // the request fails with ErrEncoding
-	Show          // each of the result's Shaping, for GotShown
+	Show          // by AskShaping, for GotShown
 	Rewrite       // by ReadBack, for GotRow
 )
 
@@ -76,6 +77,13 @@ func (o *Output) Shape(a *Answer, result *session.Result, formats []byte, recode
 		return Show
 	}
 	return Rewrite
+}
+
+// AskShaping asks for the settings that have shaped a result.
+func AskShaping(to exchange.Sender, result *session.Result) {
+	for name := range result.Shaping.All() {
+		to.Ask(to.Command([]byte("SHOW "+name)), exchange.Support, exchange.OutputSetting, name)
+	}
 }
 
 // GotShown takes the value of a setting.

@@ -43,9 +43,9 @@ func (k *Kept) NamedIn(text, bind []byte) bool {
 	return slices.ContainsFunc(k.now, func(c session.Cursor) bool { return strings.Contains(spelt, words(c.Name)) })
 }
 
-// Return has declare send each that the backend lacks. start begins the statement, whose query gives the rows, and move is to follow unless it is nil.
+// Return declares each that the backend lacks.
 // Only those that have failed are left. Unless they go ahead of the transaction, its rollback may bring the rest back.
-func (k *Kept) Return(store *Store, ahead bool, declare func(start string, c *session.Result, move []byte)) {
+func (k *Kept) Return(to exchange.Sender, role exchange.Role, store *Store, ahead bool) {
 	var failed, lent session.Cursors
 	for _, c := range k.now {
 		if c.Failed {
@@ -59,11 +59,9 @@ func (k *Kept) Return(store *Store, ahead bool, declare func(start string, c *se
 		if c.Scrolls {
 			scroll = " scroll"
 		}
-		var move []byte
-		if c.Position > 0 {
-			move = fmt.Appendf(nil, "move %d in %s", c.Position, quoteName(c.Name))
+		if ReadBack(to, "declare "+quoteName(c.Name)+scroll+" cursor with hold for ", c.Result, c.Rows, none, role, exchange.Nothing); c.Position > 0 {
+			to.Run(to.Command(fmt.Appendf(nil, "move %d in %s", c.Position, quoteName(c.Name))), role)
 		}
-		declare("declare "+quoteName(c.Name)+scroll+" cursor with hold for ", c.Result, move)
 	}
 	k.now = failed
 	if k.Settle(store); !ahead {

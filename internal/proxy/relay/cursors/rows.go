@@ -13,12 +13,12 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// RowsStatement is the name under which rows are read back.
-const RowsStatement = session.ReservedPrefix + "rows"
+// rowsStatement is the name under which rows are read back.
+const rowsStatement = session.ReservedPrefix + "rows"
 
 // An array's NULL is read back as such only under array_nulls. A portal that is bound before that is turned on holds the value to go back to.
 const (
-	ArrayNullsPortal  = session.ReservedPrefix + "array_nulls"
+	arrayNullsPortal  = session.ReservedPrefix + "array_nulls"
 	restoreArrayNulls = `select pg_catalog.set_config('array_nulls', case when ('{NULL}'::pg_catalog.text[])[1] is null then 'on' else 'off' end, true)`
 )
 
@@ -42,38 +42,15 @@ func columnsOf(description []byte) (columns []column) {
 
 func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
-// The messages that bind that portal, and execute it.
-var (
-	SaveArrayNulls    = once(ArrayNullsPortal, restoreArrayNulls, none, slices.Concat(none, none))
-	RestoreArrayNulls = execute(ArrayNullsPortal, 0)
-)
-
 // none is an empty list in a message. As formats, it says that all is text.
 var none = []byte{0, 0}
-
-// Once is the messages that parse a text as RowsStatement, and bind it.
-type Once struct{ Parse, Bind []byte }
-
-// once takes as rest the Bind's values, as text, and its results' formats.
-func once(portal, text string, types, rest []byte) Once {
-	return Once{
-		wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Parse), RowsStatement), text), types...), 0),
-		wire.End(slices.Concat(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), portal), RowsStatement), none, rest), 0),
-	}
-}
 
 func execute(portal string, rows uint32) []byte {
 	return wire.End(binary.BigEndian.AppendUint32(wire.AppendString(wire.Begin(nil, wire.Execute), portal), rows), 0)
 }
 
-// Query has a backend read rows back into values.
-type Query struct {
-	Once
-	MayHaveNulls bool // in an array
-}
-
-// ReadBack returns that for a statement that begins as given. formats is the end of a Bind.
-func ReadBack(start string, result *session.Result, rows [][]byte, formats []byte, portal string) Query {
+// ReadBack has a backend read rows back into values, for a statement that begins as given. formats is the end of a Bind.
+func ReadBack(to exchange.Sender, start string, result *session.Result, rows [][]byte, formats []byte, role exchange.Role, reads exchange.Reading) {
 	columns, rest := columnsOf(result.Description), ""
 	if len(rows) == 0 {
 		nulls := append(make([]byte, wire.HeaderSize+2), bytes.Repeat([]byte{0xff}, 4*len(columns))...)
@@ -92,7 +69,28 @@ func ReadBack(start string, result *session.Result, rows [][]byte, formats []byt
 		list[j] = fmt.Sprintf("column%d as %s", j+1, quoteName(col.name))
 	}
 	text := start + "select " + strings.Join(list, ", ") + " from (values " + strings.Join(tuples, ",") + ") v" + rest
-	return Query{once(portal, text, types, slices.Concat(values, formats)), nullElement.Match(values)}
+	mayHaveNulls := nullElement.Match(values)
+	if mayHaveNulls {
+		bindOnce(to, arrayNullsPortal, restoreArrayNulls, none, slices.Concat(none, none), role)
+		to.Lend("array_nulls", "on", role)
+	}
+	closePortal := wire.AppendText(nil, wire.Close, "P"+exchange.OwnPortal)
+	to.Message(closePortal, role, exchange.PortalClosed)
+	bindOnce(to, exchange.OwnPortal, text, types, append(values, formats...), role)
+	if mayHaveNulls {
+		to.Message(execute(arrayNullsPortal, 0), role, exchange.Nothing)
+		to.Close('P', arrayNullsPortal, role)
+	}
+	to.Message(execute(exchange.OwnPortal, 0), role, reads)
+	to.Message(closePortal, role, exchange.PortalClosed)
+	to.Close('S', rowsStatement, role)
+}
+
+// bindOnce parses a text as rowsStatement, and binds it. rest is the Bind's values, as text, and its results' formats.
+func bindOnce(to exchange.Sender, portal, text string, types, rest []byte, role exchange.Role) {
+	to.Close('S', rowsStatement, role) // an error may have left it
+	to.Message(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Parse), rowsStatement), text), types...), 0), role, exchange.Nothing)
+	to.Message(wire.End(slices.Concat(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), portal), rowsStatement), none, rest), 0), role, exchange.Nothing)
 }
 
 // Formats returns the end of a Bind. Without one, all is text.

@@ -9,6 +9,7 @@ import (
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
@@ -130,3 +131,21 @@ func Lost(lost session.Holdings) *wire.Error {
 
 // ErrChangesLost ends a session whose epilogue has not answered.
 var ErrChangesLost = failure.StateLost(replay.SessionSettings, "the settings or channels that its last transaction may have changed")
+
+var (
+	sqlHoldings        = session.Own(probe.Holdings)
+	sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
+	sqlAllHoldings     = session.Own(probe.AllHoldings)
+)
+
+// Ask has the epilogue find what is left, in the built-in database or after hidden text if so.
+func Ask(to exchange.Sender, builtin, afterText bool) {
+	switch {
+	case builtin:
+		to.Ask(sqlBuiltinHoldings, exchange.Epilogue, exchange.Holdings, "")
+	case afterText:
+		to.Ask(sqlAllHoldings, exchange.Epilogue, exchange.HoldingsOfText, "")
+	default:
+		to.Ask(sqlHoldings, exchange.Epilogue, exchange.Holdings, "")
+	}
+}

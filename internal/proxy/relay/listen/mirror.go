@@ -4,7 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/shared/wire"
 )
 
 // Hidden text may run UNLISTEN, which a backend that does not listen would not show. So a listener's channels are mirrored on its
@@ -40,8 +43,8 @@ func (l *Listener[S, W]) soFar(delta *session.Delta) (listens, mirrored map[stri
 	return listens, mirrored
 }
 
-// MirrorAhead comes before hidden text. It has run send the commands.
-func (l *Listener[S, W]) MirrorAhead(m *Mirror, delta *session.Delta, run func(command []byte)) {
+// MirrorAhead comes before hidden text.
+func (l *Listener[S, W]) MirrorAhead(m *Mirror, delta *session.Delta, to exchange.Sender, role exchange.Role) {
 	if !l.Any() {
 		return
 	}
@@ -57,21 +60,24 @@ func (l *Listener[S, W]) MirrorAhead(m *Mirror, delta *session.Delta, run func(c
 		if listens[name] {
 			command = "LISTEN"
 		}
-		run([]byte(channelCommand(command, name)))
+		to.Run(to.Command([]byte(channelCommand(command, name))), role)
 		delta.Append(session.Mirrored, name)
 		m.channels[name] = true
 	}
 }
 
-// Any reports whether the epilogue must read the backend's channels, and then Clear them.
-func (m *Mirror) Any() bool { return m.channels != nil }
+var sqlChannels = session.Own(probe.Channels)
 
-// Clear returns the commands that take them off the backend.
-func (m *Mirror) Clear() (commands [][]byte) {
-	for _, name := range slices.Sorted(maps.Keys(m.channels)) {
-		commands = append(commands, []byte(channelCommand("UNLISTEN", name)))
+// Clear begins the epilogue. It asks for the backend's channels, and takes the mirrored ones off, so that the rest finds only those that the text has added.
+func (m *Mirror) Clear(to exchange.Sender) {
+	if m.channels == nil {
+		return
 	}
-	return commands
+	to.Ask(sqlChannels, exchange.Epilogue, exchange.ChannelsAfterText, "")
+	for _, name := range slices.Sorted(maps.Keys(m.channels)) {
+		to.Run(to.Command([]byte(channelCommand("UNLISTEN", name))), exchange.Epilogue)
+	}
+	to.Message(wire.End(wire.Begin(nil, wire.Sync), 0), exchange.Epilogue, exchange.Nothing)
 }
 
 // GotMirrored takes the channels that are left on the backend, and adds what the text has changed to delta. Only the first answer counts,

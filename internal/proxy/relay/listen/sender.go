@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -21,8 +22,7 @@ var sqlSign, sqlSignOff = session.Own(probe.Sign, exchange.OIDText), session.Own
 
 var sqlSignOffWithRecord = session.Own(probe.SignOffWithRecord, exchange.OIDText)
 
-// SignOffAfter is for a commit that Owes it. It gives no xid, since nothing waits for the standbys to have its own commit.
-var SignOffAfter = session.Own(`NOTIFY "` + probe.SenderChannel + `"`)
+var sqlSignOffAfter = session.Own(`NOTIFY "` + probe.SenderChannel + `"`)
 
 // Signature is how far a transaction has got with those two.
 type Signature uint8
@@ -33,31 +33,37 @@ const (
 	signedOffWithin
 )
 
-// Sign returns the statement for the first, and its arguments. A query would take the snapshot,
-// so while that matters it returns a command instead.
-func (s *Signature) Sign(pid uint32, mayQuery bool) (_ *session.Statement, args [][]byte, command []byte) {
+// Sign sends the first. A query would take the snapshot, so NOTIFY does it while the client could still choose an isolation level.
+func (s *Signature) Sign(to exchange.Sender, pid uint32, mayQuery bool) {
 	if *s = signedOn; mayQuery {
-		return sqlSign, [][]byte{strconv.AppendUint(nil, uint64(pid), 10)}, nil
+		to.Run(sqlSign, exchange.Support, strconv.AppendUint(nil, uint64(pid), 10))
+	} else {
+		to.Run(to.Command(fmt.Appendf(nil, `NOTIFY "%s", '%d'`, probe.SenderChannel, pid)), exchange.Support)
 	}
-	return nil, nil, fmt.Appendf(nil, `NOTIFY "%s", '%d'`, probe.SenderChannel, pid)
 }
 
 // Begun reports whether the transaction has been signed.
 func (s *Signature) Begun() bool { return *s != unsigned }
 
-// SignOff returns the statement for the last, and its arguments. record is that of its Copies, or nil.
-func (s *Signature) SignOff(record []byte) (_ *session.Statement, args [][]byte) {
+// SignOff sends the last, ahead of the commit. record is that of the transaction's Copies, or nil.
+func (s *Signature) SignOff(to exchange.Sender, record []byte) {
 	if *s = signedOffWithin; record != nil {
-		return sqlSignOffWithRecord, [][]byte{record}
+		to.Run(sqlSignOffWithRecord, exchange.Closing, record)
+	} else {
+		to.Run(sqlSignOff, exchange.Closing)
 	}
-	return sqlSignOff, nil
 }
 
 // PutOff says that the last must follow the commit, whose own triggers may notify.
 func (s *Signature) PutOff() { *s = signedOn }
 
-// Owes reports whether the last has yet to be sent.
-func (s *Signature) Owes() bool { return *s == signedOn }
+// SignOffAfter follows a commit that could not have the last within it, before another session has the backend.
+// It gives no xid, since nothing waits for the standbys to have its own commit.
+func (s *Signature) SignOffAfter(to exchange.Sender, commit *replay.Commit) {
+	if *s == signedOn && (!commit.Failed() || commit.ByItself()) {
+		to.Run(sqlSignOffAfter, exchange.Epilogue)
+	}
+}
 
 // sender is the transaction whose notifications a hub is receiving.
 type sender struct{ backend, session uint32 }

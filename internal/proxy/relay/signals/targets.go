@@ -18,8 +18,7 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// Rights tells a statement which PIDs are the proxy's business, and reads what its user may signal.
-var Rights = session.Own(probe.Targets, exchange.OIDBytea, exchange.OIDText)
+var sqlTargets = session.Own(probe.Targets, exchange.OIDBytea, exchange.OIDText)
 
 // Targets is whom an attempt's statements can signal.
 type Targets struct {
@@ -30,7 +29,7 @@ type Targets struct {
 	itself                  bool        // it is terminating its own backend
 }
 
-// GotRights takes the row of Rights.
+// GotRights takes the row that Lend asks for.
 func (t *Targets) GotRights(row *wire.Reader) {
 	t.rights, t.mayCancel, t.mayTerminate = slices.Clone(row.Value()), exchange.IsTrue(row.Value()), exchange.IsTrue(row.Value())
 }
@@ -65,9 +64,9 @@ func (t *Targets) refuses(signal control.Signal) *wire.Error {
 	return nil
 }
 
-// Among returns the targets of a session's statement, and the entries that its stand-ins read. In the built-in database, anyone may signal all.
-func Among(c *control.Census, own uint32, builtin bool) (_ *Targets, entries map[uint32]string) {
-	entries = map[uint32]string{}
+// Lend tells a session's statement which PIDs are the proxy's business, and returns its targets. In the built-in database, anyone may signal all.
+func Lend(to exchange.Sender, c *control.Census, own uint32, builtin bool) *Targets {
+	entries := map[uint32]string{}
 	for _, o := range c.Owners {
 		entries[o.Backend] = "refused"
 	}
@@ -79,10 +78,12 @@ func Among(c *control.Census, own uint32, builtin bool) (_ *Targets, entries map
 		}
 	}
 	if !builtin {
-		return &Targets{census: c}, entries
+		to.Ask(sqlTargets, exchange.Support, exchange.SignalRights, "", exchange.JSON(c.Users), exchange.JSON(entries))
+		return &Targets{census: c}
 	}
 	entries[own] = "own"
-	return &Targets{census: c, rights: slices.Repeat([]byte{probe.MaySignal}, len(c.Users)), mayCancel: true, mayTerminate: true}, entries
+	to.Lend(probe.TargetsSetting, string(exchange.JSON(entries)), exchange.Support)
+	return &Targets{census: c, rights: slices.Repeat([]byte{probe.MaySignal}, len(c.Users)), mayCancel: true, mayTerminate: true}
 }
 
 // Ask takes a notice from the backend of the session with that PID. It reports whether that asks for a signal, and whether the proxy is to send it.

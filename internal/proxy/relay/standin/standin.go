@@ -7,6 +7,7 @@ package standin
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
@@ -18,11 +19,10 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// The statements that lend a census.
 var (
-	ForgetActivity = session.Own(probe.ForgetActivity)
-	Owners         = session.Own(probe.Owners, exchange.OIDText, exchange.OIDText)
-	Activity       = session.Own(probe.Activity, exchange.OIDBytea)
+	sqlForgetActivity = session.Own(probe.ForgetActivity)
+	sqlOwners         = session.Own(probe.Owners, exchange.OIDText, exchange.OIDText)
+	sqlActivity       = session.Own(probe.Activity, exchange.OIDBytea)
 )
 
 // Sets of needs.
@@ -97,10 +97,20 @@ func CheckCensus(q *control.Question, c *control.Census, err error) *wire.Error 
 	return nil
 }
 
-// AddSelf puts in a census that a backend serves the asking session, whatever it has said.
-func AddSelf(c *control.Census, backend, session uint32) {
-	others := slices.DeleteFunc(c.Owners, func(o control.Owner) bool { return o.Backend == backend })
-	c.Owners = append(others, control.Owner{Backend: backend, Session: session, Sure: true})
+// LendCensus gives one to a statement with those needs. self is its own backend and session, whatever the census says of that.
+func LendCensus(to exchange.Sender, c *control.Census, needs effects.Needs, self control.Owner, builtin bool) {
+	c.Owners = append(slices.DeleteFunc(c.Owners, func(o control.Owner) bool { return o.Backend == self.Backend }), self)
+	switch {
+	case needs&effects.Owners == 0:
+	case builtin:
+		to.Lend(probe.OwnersSetting, string(exchange.JSON(c.Owners)), exchange.Support)
+		to.Lend(probe.ActivitySetting, string(c.Activity), exchange.Support)
+	default:
+		to.Run(sqlForgetActivity, exchange.Support)
+		if to.Run(sqlOwners, exchange.Support, exchange.JSON(c.Owners), []byte(c.Began.UTC().Format(time.RFC3339Nano))); needs&effects.Activity != 0 {
+			to.Run(sqlActivity, exchange.Support, c.Activity)
+		}
+	}
 }
 
 // NamesSession reports whether one of a statement's numbers is a session's PID.

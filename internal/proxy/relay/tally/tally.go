@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -51,13 +52,11 @@ type Gathered struct {
 
 const readEachServer = "Connect to each server, or SET " + probe.StatisticsSetting + " = primary for that server's alone."
 
-// ErrHidden is for counters of objects that no stand-in can add to.
-var ErrHidden = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot be given the standbys' statistics"),
+var errHidden = failure.Explained(failure.New(failure.CodeUnsupported, "a view or function cannot be given the standbys' statistics"),
 	"It would count only the reads that the primary has served, and an index that is in use could look unused.",
 	"Name the statistics view in the statement itself. "+readEachServer)
 
-// WarnPrimaryAlone is for other such counters, since tools that poll them must go on working.
-var WarnPrimaryAlone = failure.WithSeverity(wire.SeverityWarning, failure.Explained(failure.New(failure.CodeWarning, "these statistics lack the reads that the standbys have served"), "", readEachServer))
+var warnPrimaryAlone = failure.WithSeverity(wire.SeverityWarning, failure.Explained(failure.New(failure.CodeWarning, "these statistics lack the reads that the standbys have served"), "", readEachServer))
 
 func errUntallied(node string, err error) *wire.Error {
 	return failure.Explained(failure.New(failure.CodeNotRunnable, "the statistics of standby %s cannot be read", node), err.Error(), "Try again. "+readEachServer)
@@ -111,8 +110,12 @@ func (g *Gathered) Got(sum string, objects bool) {
 	}
 }
 
-// Sum is the value of probe.TallySetting.
-func (g *Gathered) Sum() string { return cmp.Or(g.tally, "{}") }
+// Lend gives the sum to statements with those needs.
+func (g *Gathered) Lend(to exchange.Sender, needs effects.Needs) {
+	if needs&StandbysUse != 0 {
+		to.Lend(probe.TallySetting, cmp.Or(g.tally, "{}"), exchange.Support)
+	}
+}
 
 // Follow comes behind statements with those needs, which may have reset counters, or asked for new ones.
 func (g *Gathered) Follow(needs effects.Needs) {
@@ -132,4 +135,33 @@ func ResetsIn(row *wire.Reader, database string) control.TallyRequest {
 		return list
 	}
 	return control.TallyRequest{Database: database, ResetAll: len(oids()) > 0, ResetRelations: oids(), ResetFunctions: oids()}
+}
+
+// Scope is whose counters a session is to read.
+type Scope struct {
+	Nodes        int
+	ReplicaReads bool
+	PrimaryOnly  bool // by probe.StatisticsSetting
+}
+
+// standbysRead reports whether its statistics should have reads that the primary has not counted.
+func (s Scope) standbysRead() bool { return s.Nodes > 1 && s.ReplicaReads && !s.PrimaryOnly }
+
+// Admit returns the needs that must be met, or an error if stored code has one that no stand-in can meet.
+func (s Scope) Admit(needs, hidden effects.Needs) (effects.Needs, *wire.Error) {
+	if hidden&effects.ObjectUse != 0 && s.standbysRead() {
+		return 0, errHidden
+	}
+	if s.Nodes < 2 || s.PrimaryOnly {
+		needs &^= StandbysUse
+	}
+	return needs, nil
+}
+
+// Warning is for stored code that reads other counters. Those cannot be met either, but tools that poll them must go on working.
+func (s Scope) Warning(hidden effects.Needs) *wire.Error {
+	if hidden&(effects.ServerUse|effects.DatabaseUse) != 0 && s.standbysRead() {
+		return warnPrimaryAlone
+	}
+	return nil
 }

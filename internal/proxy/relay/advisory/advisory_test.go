@@ -1,0 +1,58 @@
+package advisory
+
+import (
+	"testing"
+	"time"
+
+	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/route"
+	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wire"
+)
+
+func TestOnlyAStepThatTheClientKnowsOfIsCountedOn(t *testing.T) {
+	var h Holder[int]
+	if unlogged := h.Add(LateStep(true), false, false); !unlogged || h.CountedOn() {
+		t.Error("a step that is not followed must be unlogged, and not yet counted on")
+	}
+	if h.NoteOffered(false); h.CountedOn() {
+		t.Error("a reply that is only set aside is counted on")
+	}
+	if h.NoteTold(); !h.CountedOn() {
+		t.Error("a reply that the client has is not counted on")
+	}
+	if _, outlives := h.Lose(&lifesigns.Signs{}, false, true); outlives {
+		t.Error("locks that were never listed are claimed")
+	}
+}
+
+func TestAClaimNeedsTheNextEpochWhileItReplays(t *testing.T) {
+	for name, c := range map[string]struct {
+		latest control.Frontier
+		is     Facts
+		want   Move
+	}{
+		"the next epoch":     {control.Frontier{Epoch: 2, Follows: 1, Replaying: true}, Facts{Serving: true, Unproven: true}, Retake},
+		"the same epoch":     {control.Frontier{Epoch: 1}, Facts{Serving: true, Unproven: true}, Wait},
+		"no primary yet":     {control.Frontier{Epoch: 2, Follows: 1, Replaying: true}, Facts{Unproven: true}, Wait},
+		"an epoch between":   {control.Frontier{Epoch: 3, Follows: 1, Replaying: true}, Facts{Serving: true, Unproven: true}, Refuse},
+		"other work is sent": {control.Frontier{Epoch: 2, Follows: 1}, Facts{Serving: true, Unproven: true}, Refuse},
+		"an unknown end":     {control.Frontier{Epoch: 2, Follows: 1, Replaying: true}, Facts{Serving: true}, Refuse},
+		"too late":           {control.Frontier{Epoch: 2, Follows: 1, Replaying: true}, Facts{Now: time.Second, Serving: true, Unproven: true}, Refuse},
+	} {
+		var h Holder[int]
+		h.Add(LateStep(true), false, false)
+		claim := h.Reclaim(new(int), Loss{}, &lifesigns.Signs{}, 1, time.Second)
+		claim.AgentAgrees()
+		if got := claim.Next(&route.Frontier{Latest: c.latest}, c.is); got != c.want {
+			t.Errorf("%s: move %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAnErrorBehindARowRetakesNothing(t *testing.T) {
+	replies := wire.AppendText(wire.AppendText(nil, wire.DataRow, ""), wire.ErrorResponse, "")
+	if new(Claim).Retaken(replies, &route.Frontier{}) {
+		t.Error("the locks count as retaken")
+	}
+}
