@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/shared/commitmode"
 	"holdfast/internal/shared/control"
@@ -144,7 +145,7 @@ var proxyMetrics = []metric[snapshot]{
 		}
 	}},
 	{"failures_total", "sqlstate cause", "Each 40001, 08007 and ended session that the proxy caused.", func(s *snapshot, e emit) {
-		byLabels := func(a, b oversight.Failure) int {
+		byLabels := func(a, b failure.Kind) int {
 			return cmp.Or(cmp.Compare(a.Code, b.Code), cmp.Compare(a.Cause, b.Cause))
 		}
 		for _, f := range slices.SortedFunc(maps.Keys(s.Counters.Failures), byLabels) {

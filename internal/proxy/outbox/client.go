@@ -113,3 +113,6 @@ func (c *Client) Throttle(stop bool) {
 	}
 	c.paused = stop
 }
+
+// Attach starts afresh on another connection, or on none.
+func (c *Client) Attach(link Link) { *c = To(link) }

@@ -174,3 +174,6 @@ func (o *Outbox) Recycle() Outbox {
 	}
 	return Outbox{held: o.held[:0]}
 }
+
+// TellAllStatements is for a session whose client knows of every change to its statements, so that their marks begin again.
+func (o *Outbox) TellAllStatements() { o.Told = 0 }

@@ -39,11 +39,11 @@ func (s *Session) reset() {
 	s.undoDiscard()
 	w.history.ThrowAway(&w.delta, w.executed, w.journal.Told())
 	w.caughtUp.Over()
-	w.cursor, w.attempt = w.checkpoint, attempt{}
+	w.forgetAttempt()
 	w.basis.Restart()
 	w.out.Discard()
-	w.params = cmp.Or(w.initial, w.params)
-	w.portals = w.startPortal
+	w.takeBackParameters()
+	w.portals.KeepLocal(&w.startPortal)
 	s.cursors.Rewind()
 	samevalues.Rewind(&w.values, &w.journal)
 	w.journal.Rewind()
@@ -164,12 +164,12 @@ func (s *Session) failFrozen(e *wire.Error) {
 	over := w.lost.Weigh(&w.frozen.Place().Client, onlyRead)
 
 	if w.commit.Phase() != replay.Proven {
-		w.params = cmp.Or(w.initial, w.params)
+		w.takeBackParameters()
 	}
-	w.cursor = *w.frozen.Place()
+	w.standAt(w.frozen.Place())
 	w.clock.EndWait()
 	w.out.Discard()
-	w.portals = w.portals.local()
+	w.portals.KeepLocal(&w.portals)
 	s.cursors.ForgetUntold()
 	s.endJournal()
 	s.listening.Settle()
@@ -210,7 +210,7 @@ func (s *Session) abandon() {
 	case !started, w.seat.Followed() && len(b.users) > 1:
 	case w.plan.Read(), w.onlyPrepared():
 		s.endSegment()
-	case w.flight.Pending() > 0 || w.epilogue != notSent || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
+	case w.flight.Pending() > 0 || w.epilogue.Begun() || w.flags&(effects.Holds|effects.Opaque) != 0 || w.holdings.text.ran:
 		b.reuse.Taint()
 	default:
 		s.run(sqlRollback, exchange.Support)

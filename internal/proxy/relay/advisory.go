@@ -42,10 +42,10 @@ func (s *Session) answersLockStatement(q *effects.Query, more bool) (handled, do
 	if !ran {
 		return false, false
 	}
-	if !s.usable() || !s.join(q, more) {
+	if !s.take(s.w.checkUsable()) || !s.join(q, more) {
 		return true, false
 	}
-	s.sendClose('S', noStatement, exchange.Support) // so that the backend has a transaction to end
+	s.sendClose('S', exchange.NoStatement, exchange.Support) // so that the backend has a transaction to end
 	w.values.Skip()
 	w.out.Add(replies)
 	return true, true
@@ -60,7 +60,7 @@ func (s *Session) mayRunLockStep(step *advisory.Step) bool {
 		s.fail(e)
 		return false
 	}
-	return !step.Takes() || !s.w.basis.Locks().Awaited() || s.verified() // a replay passes the gate only for what it has had
+	return !step.Takes() || !s.w.basis.Locks().Awaited() || s.take(s.w.checkReplay()) // a replay passes the gate only for what it has had
 }
 
 // sentLockStep follows the client's message that runs its statements.
@@ -95,8 +95,7 @@ func (s *Session) listLocks(step *advisory.Step, role exchange.Role) {
 		return
 	}
 	list, logs := step.List(role == exchange.Epilogue)
-	e := s.run(list, role, logs)
-	e.reads, e.lock = exchange.LocksListed, step
+	s.run(list, role, logs).wants(want{reads: exchange.LocksListed, lock: step})
 }
 
 // listLocksAtEnd is part of the epilogue.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
@@ -50,7 +51,7 @@ func (s *Session) judgedAfterLoss() bool {
 	if current && late == nil || r.now >= w.clock.Due() {
 		return true
 	}
-	waiting := s.park(forVerdict)
+	waiting := s.park(flow.ForVerdict)
 	resume := func() {
 		if waiting.valid() {
 			s.guarded(func() { s.decide(nil) })
@@ -79,7 +80,7 @@ func (db *database) firstUnanalysed(all []relied, as viewpoint) *relied {
 func (s *Session) analyzeAfterLoss(on *relied, as viewpoint, waiting waiter, resume func()) {
 	r, a := s.r, s.class.db.Analyzer()
 	r.world.Analyze(a.Along(as.sight), bytes.Clone(on.text), as.lexing, func(q *effects.Query) {
-		switch r.now = r.world.Now(); {
+		switch r.tick(); {
 		case !waiting.valid():
 		case q == nil:
 			s.endAfterPanic(nil)
@@ -130,7 +131,7 @@ func (s *Session) judgedLate() bool {
 		return false
 	}
 	if late := db.firstUnanalysed(u.relied, u.viewpoint); late != nil {
-		waiting := s.park(forParser)
+		waiting := s.park(flow.ForParser)
 		s.analyzeAfterLoss(late, u.viewpoint, waiting, waiting.wake)
 		return false
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/altersystem"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/shared/effects"
 )
 
@@ -23,9 +24,9 @@ func (s *Session) permitAlterSystem() bool {
 	if !s.caughtUp() {
 		return false
 	}
-	waiting := s.park(forTask)
+	waiting := s.park(flow.ForTask)
 	r.world.Permit(func() {
-		if r.now = r.world.Now(); waiting.valid() {
+		if r.tick(); waiting.valid() {
 			w.alters.Permit(r.now)
 			s.wake()
 		}
@@ -40,9 +41,9 @@ func (s *Session) carriedSettings() bool {
 		return true
 	}
 
-	waiting := s.park(forTask)
+	waiting := s.park(flow.ForTask)
 	r.world.Carry(w.alters.Uncarried(), s.timing().Left(), func(carried bool) {
-		if r.now = r.world.Now(); !waiting.valid() {
+		if r.tick(); !waiting.valid() {
 			return
 		}
 		if w.alters.Settle(); carried {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -30,7 +31,7 @@ func (s *Session) mayCommitSchema() bool {
 		return true
 	}
 	if c.AsksNames(s.class.db.Copy) {
-		s.run(sqlChanged, exchange.Closing).reads = exchange.ChangedNames
+		s.run(sqlChanged, exchange.Closing).readAs(exchange.ChangedNames)
 	}
 	return s.caughtUp() && s.announced(false)
 }
@@ -39,8 +40,7 @@ func (s *Session) mayCommitSchema() bool {
 func (s *Session) announced(early bool) bool {
 	r := s.r
 	known := s.w.schema.Announce(s.class.db.Copy, early, func() string {
-		r.serial++
-		return string(r.appendSecret(nil, r.serial))
+		return string(r.tokens.AppendSecret(nil, r.tokens.Serial()))
 	})
 	if !known {
 		s.waitAtGate()
@@ -56,11 +56,11 @@ func (s *Session) publishedSchema() bool {
 		return true
 	}
 	change := w.schema.End()
-	w.flags &^= effects.Schema
+	w.ruleOut(effects.Schema)
 	var waiting waiter
 	undone := w.commit.Failed() && w.commit.LeftNothing()
 	if !undone { // a rollback must not wait for a primary that is gone
-		waiting = s.park(forTask)
+		waiting = s.park(flow.ForTask)
 		w.schema.AwaitFleet()
 	}
 	s.class.db.Publish(change, func() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
@@ -77,7 +76,7 @@ func TestInputThatIsNotReadYetWaitsForAPrimaryToo(t *testing.T) {
 	c, hold := w.newClient(), w.relay.cfg.Hold
 	request := encode(&pgproto3.Query{String: insertRow + string(bytes.Repeat([]byte(" "), 1000))})
 	link := &socket{c.link, bytes.Repeat(request, count)}
-	c.s.client = outbox.To(link)
+	c.s.client.Attach(link)
 	w.crash()
 	w.play(time.Second)
 	refusals := func(d time.Duration) (n int) {

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/shared/effects"
 )
 
@@ -18,7 +19,7 @@ func (s *Session) assignLocally() bool {
 	c := &w.Script
 	stmts := c.Query().Statements
 	if !stmts[0].Assigns || c.Next() > 0 || c.Sets() != nil || w.HasBlock() || w.started || w.history.Recovered() || s.backend != nil || s.doom.Cause() != nil ||
-		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings || s.hasOverlongName(stmts, nil) {
+		s.settings.Len()+len(stmts) > s.r.cfg.MaxSettings || limits.Names(stmts, nil) != nil {
 		return false
 	}
 	list := c.Analyzer().Assignments(c.Query(), c.Text(), s.told.Lexing)
@@ -29,7 +30,7 @@ func (s *Session) assignLocally() bool {
 		c.Divide(list)
 		return false
 	}
-	if !s.admitted(true) { // what is inert depends on the catalog
+	if !s.take(s.checkGate(true)) { // what is inert depends on the catalog
 		return true
 	}
 	s.carrying().KeepConstants(stmts, list)

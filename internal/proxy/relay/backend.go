@@ -5,13 +5,17 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/fence"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/login"
+	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
@@ -86,7 +90,8 @@ type Greeting = lifecycle.Greeting
 // Connected hands the backend its connection.
 func (b *Backend) Connected(link Link, g Greeting) {
 	r := b.r
-	r.now, b.link = r.world.Now(), link
+	r.tick()
+	b.link = link
 	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, block.IsSnapshot(g.Isolation)
 	b.life.Connected(g.EndToEnd, g.Loopback)
 	for name, value := range g.Parameters {
@@ -153,13 +158,13 @@ func (b *Backend) resume() {
 
 // Drained says that the server has taken what was sent.
 func (b *Backend) Drained() {
-	b.r.now = b.r.world.Now()
+	b.r.tick()
 	b.wakeBlocked()
 }
 
 func (b *Backend) wakeBlocked() {
 	for _, s := range snapshot(b.users) {
-		if s.backend == b && s.w != nil && s.w.wait == forRoom {
+		if s.backend == b && s.w != nil && s.w.wait == flow.ForRoom {
 			s.wake()
 		}
 	}
@@ -170,7 +175,7 @@ func (b *Backend) Closed() {
 	if b.withheld.Close() {
 		return
 	}
-	b.r.now = b.r.world.Now()
+	b.r.tick()
 	b.noteHangUp()
 	b.noteUnfenced()
 	b.noteBreak()
@@ -181,7 +186,8 @@ func (b *Backend) Closed() {
 // Receive takes input from the server.
 func (b *Backend) Receive(p []byte) {
 	b.life.Received(p)
-	if b.r.now, b.heard = b.r.world.Now(), true; !b.life.Awaited() && !b.withhold(p) {
+	b.r.tick()
+	if b.heard = true; !b.life.Awaited() && !b.withhold(p) {
 		if b.read(p); b.queue.Len() == 0 {
 			b.life.OwesNothing()
 		}
@@ -206,11 +212,11 @@ func (b *Backend) read(p []byte) {
 	switch {
 	case b.State >= pool.Closing:
 		b.in = nil
-	case b.reserved > 0 && len(p) < size && wire.Size(p)*copiesOfReply != b.reserved:
+	case b.reserved > 0 && len(p) < size && wire.Size(p)*memory.CopiesOfReply != b.reserved:
 		b.in = slices.Clone(p)
 		b.r.reserve(&b.reserved, 0)
 	case b.reserved > 0 && (cap(b.in) < wire.Size(p) || len(p) < size):
-		b.in = append(untouched(wire.Size(p)+highWater), p...)
+		b.in = append(memory.Untouched(wire.Size(p)+highWater), p...)
 	case len(p) == 0:
 		b.in = small(b.in)
 	case !buffered || len(p) < size:
@@ -235,7 +241,7 @@ func (b *Backend) take(p []byte) int {
 	case n == 0:
 		return 0
 	case n <= len(p) && isRow(p) && b.queue.Len() > 0 && b.queue.Front().role == exchange.Client && b.queue.Front().s != nil:
-		rows := alike(p, n, keptBuffer)
+		rows := frontend.Alike(p, n, keptBuffer)
 		b.reply(rows) // which looks only at their type
 		return len(rows)
 	case n <= len(p):
@@ -249,7 +255,7 @@ func (b *Backend) take(p []byte) int {
 		b.rest = n - len(p)
 		b.stream(p, false)
 		return len(p)
-	case n >= largeMessage:
+	case n >= memory.LargeMessage:
 		b.roomForReply(n)
 	}
 	return 0
@@ -294,7 +300,7 @@ func (b *Backend) message(msg []byte) {
 	case kind == wire.ParameterStatus:
 		body := wire.Body(msg)
 		b.fixParameters()
-		b.report(b.r.shareText(body.String()), b.r.shareText(body.String()))
+		b.report(b.r.texts.Share(body.String()), b.r.texts.Share(body.String()))
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:
@@ -322,10 +328,10 @@ func (b *Backend) reply(msg []byte) {
 		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
 	}
 	if e.reads == exchange.SchemaChecked && kind == wire.DataRow {
-		e.reads = exchange.Nothing
+		e.readAs(exchange.Nothing)
 		answered := *e
 		if b.gotCheck(msg); answered.facts != 0 && answered.s != nil {
-			answered.reads = exchange.TransactionFacts
+			answered.readAs(exchange.TransactionFacts)
 			answered.s.read(&answered, msg)
 		}
 	} else if s := e.s; s != nil {
@@ -368,7 +374,7 @@ func (b *Backend) pop() expect {
 func (b *Backend) continueAfter(s *Session) {
 	if s == nil {
 		b.offer()
-	} else if w := s.w; w.flight.Pending() == 0 && w.flight.Draining() && (w.wait == forReplies || w.wait == forInput) {
+	} else if w := s.w; w.flight.Pending() == 0 && w.flight.Draining() && (w.wait == flow.ForReplies || w.wait == flow.ForInput) {
 		s.wake()
 	}
 }
@@ -389,9 +395,9 @@ func (b *Backend) readyForQuery(msg []byte) {
 			s.w.requestEnded(b.status)
 		case b.status != wire.Idle, w.backendBlock == block.Unbegun:
 		case e.reads == exchange.TransactionOver:
-			s.ended()
-		case e.reads == exchange.BarrierDone && w.epilogue == sent:
-			s.passedBarrier()
+			commit.Ended(&w.commit, &w.out, &b.r.frontier, w.exposures.Exposed())
+		case e.reads == exchange.BarrierDone && w.epilogue.Stands():
+			commit.PassedBarrier(&w.commit, &w.out, &b.r.frontier)
 		}
 	} else if e.reads == exchange.SampleEnded {
 		b.warmth.Ended(b.status)
@@ -422,7 +428,8 @@ func (b *Backend) failed(msg []byte) {
 		return
 	}
 	if e.reads == exchange.SchemaChecked {
-		e.reads, b.queue.Front().reads = exchange.Nothing, exchange.Nothing
+		e.readAs(exchange.Nothing)
+		b.queue.Front().readAs(exchange.Nothing)
 		b.checkFailed(true)
 	}
 	b.forget(&e)
@@ -445,7 +452,7 @@ func (b *Backend) failed(msg []byte) {
 // forget takes back the assumption that a message has had its effect.
 func (b *Backend) forget(e *expect) {
 	if e.role == exchange.Epilogue && e.s != nil {
-		e.s.w.epilogue = failed // whichever message's error has skipped it
+		e.s.w.epilogue.Fail() // whichever message's error has skipped it
 	}
 	switch e.reads {
 	case exchange.SequencesCleared:
@@ -493,7 +500,7 @@ func (b *Backend) orphan(s *Session) {
 		}
 		e.wasted = e.role != exchange.Optional && s.w.plan.Read() // the replies to a prelude come only with the read's
 		if e.s = nil; e.role != exchange.Client && s.w.seat.LeadsWrites() {
-			e.role = exchange.Optional // whatever fails, it leaves the backend fit for the rest of the stack
+			e.mayFail() // whatever fails, it leaves the backend fit for the rest of the stack
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
 )
 
 // wrap opens a block of the proxy's own.
@@ -61,4 +62,49 @@ func (s *Session) repeatsLoss(q *effects.Query, stmts []effects.Statement) bool 
 		s.refuse(u.Loss)
 	}
 	return echo == dialogue.Repeats
+}
+
+// joinsPipeline comes ahead of a script's first piece. If it returns false, the session waits for earlier replies.
+func (s *Session) joinsPipeline() bool {
+	w, single := s.w, len(s.w.Script.Query().Statements) <= 1
+	if !single {
+		w.backendBlock.MeetLongerQuery()
+	}
+	if !single || !w.flight.Implicit() && !w.pipeline.Completed() || w.inBlock() || !block.HasPipelines(s.told) {
+		return true
+	}
+	if !s.caughtUp() {
+		return false
+	}
+	if w.pipeline.Completed() {
+		s.wrap(block.UntilSync)
+	}
+	return true
+}
+
+// comesFirst precedes the Bind of a statement that a block would change. If only a loan of the proxy's has run
+// ahead of it, the batch starts over without any. If it returns false, the session is waiting or has done that.
+func (s *Session) comesFirst(stmts []effects.Statement) bool {
+	w := s.w
+	lent := w.delta.Any(session.Lent) && effects.AnyOf(stmts, effects.NeedsBlock|effects.OwnTransaction)
+	bound := w.executed && !w.pipeline.Completed() && effects.AnyOf(stmts, effects.OwnTransaction) // so plans cannot be discarded in a transaction of their own
+	if w.HasBlock() || w.givenAll || !lent && !bound {
+		return true
+	}
+	if !s.caughtUp() {
+		return false
+	}
+	if w.givenAll = !w.pipeline.Completed() && w.commit.Covered() && s.movable(); w.givenAll {
+		s.rerun()
+		return false
+	}
+	return true
+}
+
+// readyStatus is for a ReadyForQuery.
+func (w *work) readyStatus() byte {
+	if w.backendBlock.StaysOpen() {
+		return wire.InBlock
+	}
+	return w.lost.Status(&w.Client)
 }

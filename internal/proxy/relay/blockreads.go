@@ -66,7 +66,7 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 	switch read.Request = blockread.Parse(s.w.unread()); {
 	case read.Text != nil && read.Bind == nil:
 		read.query = s.quick(read.Text)
-		return read, s.w.portals.unnamed.st == nil // which a Query would have to drop
+		return read, s.w.portals.Unnamed().Statement == nil // which a Query would have to drop
 	case read.Text != nil:
 		s.noteParameterTypes(read.Types)
 		read.query = s.quick(read.Text)
@@ -80,9 +80,9 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 
 // bindAgain gives the block's backend the portal that a replica has run, for a client that comes back to describe it.
 func (s *Session) bindAgain(p *portal) bool {
-	body := wire.Body(p.delegated)
+	body := wire.Body(p.Delegated)
 	body.String()
-	alias, ok := s.present(body.String(), p.st, p.query, p.delegated)
+	alias, ok := s.present(body.String(), p.Statement, p.Query, p.Delegated)
 	if ok {
 		s.send(wire.End(append(wire.AppendString(wire.AppendString(wire.Begin(nil, wire.Bind), ""), alias), body.Rest...), 0), exchange.Support)
 	}
@@ -91,7 +91,7 @@ func (s *Session) bindAgain(p *portal) bool {
 
 // executeAgain answers a further Execute of that portal, which has no rows left.
 func (s *Session) executeAgain(msg []byte) {
-	if s.usable() {
+	if s.take(s.w.checkUsable()) {
 		s.w.Consume(len(msg))
 		s.complete("SELECT 0")
 	}

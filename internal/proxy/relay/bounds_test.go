@@ -15,10 +15,9 @@ import (
 func TestALongBeginIsNotKept(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c := w.newClient()
-	w.want("the block", c.query("begin /* "+strings.Repeat("x", 2000)+" */")+c.query(insertRow)+c.query("commit"), "")
-	for text := range w.relay.controls {
-		w.want("a long text is kept", len(text) > 2000, false)
-	}
+	begin := "begin /* " + strings.Repeat("x", 2000) + " */"
+	w.want("the block", c.query(begin)+c.query(insertRow)+c.query("commit"), "")
+	w.want("a long text is kept", w.relay.own.Of([]byte(begin)) == w.relay.own.Of([]byte(begin)), false)
 }
 
 // vastFleet is a World whose proxies have ten times the sessions that can be listed.
@@ -63,8 +62,8 @@ func TestAPieceIsPlacedWithoutCountingALongQueryAgain(t *testing.T) {
 	w.Script.Analyzed(nil, &effects.Query{Statements: make([]effects.Statement, many)})
 	for i := range many + 2 {
 		piece := i % many // and then from the start again
-		if c.s.pieceMessage(piece, piece+1, nil); w.shift != piece*utf8.RuneCountInString(each) {
-			t.Fatalf("piece %d is %d characters into its Query", piece, w.shift)
+		if shift := w.Script.Piece(piece, piece+1, nil, c.s.told.Lexing, c.s.rewriteToRun).Shift; shift != piece*utf8.RuneCountInString(each) {
+			t.Fatalf("piece %d is %d characters into its Query", piece, shift)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -26,9 +27,9 @@ func (r *Relay) CancelBegunBy(key control.CancelKey, by time.Duration) bool {
 	if s.w != nil && s.kept.Heir().TrulyBegan(&s.w.clock) > by {
 		return true
 	}
-	r.now = r.world.Now()
+	r.tick()
 	r.counters.Cancels++
-	if w := s.w; w != nil && w.clock.Began() != 0 && !w.Skips() && (s.request.UnderWay() || w.history.Recovered() || w.journal.Verifying() || w.wait == forVerdict) {
+	if w := s.w; w != nil && w.clock.Began() != 0 && !w.Skips() && (s.request.UnderWay() || w.history.Recovered() || w.journal.Verifying() || w.wait == flow.ForVerdict) {
 		s.cancel()
 	}
 	return true
@@ -52,11 +53,11 @@ func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	s.kept.Touch()
 	switch w.cancel.TakeUp(); {
-	case w.wait == forDelegate:
+	case w.wait == flow.ForDelegate:
 		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
 		w.delegate.GiveUp()
-	case w.wait == forNews: // it comes too late
-	case w.wait == forVerdict, w.started && !w.plan.Read() && w.journal.Verifying():
+	case w.wait == flow.ForNews: // it comes too late
+	case w.wait == flow.ForVerdict, w.started && !w.plan.Read() && w.journal.Verifying():
 		w.cancel.PutOff(w.clock.Began()) // it may have committed, or the backend is still on its earlier statements
 	case w.seat.Limited() && w.flight.Pending() > 0:
 		w.cancel.PutOff(w.clock.Began()) // it ends in a moment, or runs again
@@ -68,18 +69,18 @@ func (s *Session) cancel() {
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
 		w.cancel.Signal(w.clock.Began())
-	case !w.started && w.wait == forRoom:
+	case !w.started && w.wait == flow.ForRoom:
 		w.cancel.PutOff(w.clock.Began()) // its transaction may have committed, with only the Sync left to answer
-	case w.plan.Read(), !w.started && w.wait != forInput:
+	case w.plan.Read(), !w.started && w.wait != flow.ForInput:
 		s.fail(failure.Canceled)
 	case w.flight.Pending() > 0 && b != nil:
 		w.cancel.PutOff(w.clock.Began()) // it is behind another session's commit
-	case w.wait == forPin:
+	case w.wait == flow.ForPin:
 		s.wakeToRefuse(failure.Canceled)
-	case w.wait == forHub:
+	case w.wait == flow.ForHub:
 		s.listening.DropUnheard()
 		s.wakeToRefuse(failure.Canceled)
-	case w.wait != forInput:
+	case w.wait != flow.ForInput:
 		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
 	}
 }
@@ -120,7 +121,7 @@ func (b *Backend) signal() {
 	b.cancels++
 	b.probes.Cancelled()
 	b.r.world.Cancel(b.id, func(err error) {
-		b.r.now = b.r.world.Now()
+		b.r.tick()
 		if b.cancels--; errors.Is(err, control.ErrNothingToCancel) {
 			b.signalCameEarly()
 		} else if err != nil {

@@ -26,7 +26,7 @@ type schemas struct {
 type catalogKeeper struct{ r *Relay }
 
 func (k catalogKeeper) Now() time.Duration { return k.r.now }
-func (k catalogKeeper) ReadClock()         { k.r.now = k.r.world.Now() }
+func (k catalogKeeper) ReadClock()         { k.r.tick() }
 func (k catalogKeeper) Epoch() uint64      { return k.r.view.Epoch }
 func (k catalogKeeper) AskFrontier()       { k.r.AskFrontier() }
 func (k catalogKeeper) Announced()         { k.r.openGate() }

@@ -14,7 +14,7 @@ const transit = 100 * time.Millisecond
 
 // Answer tells another proxy, or this one, about the sessions here. origin is the time at which World.Now was zero.
 func (r *Relay) Answer(q control.Question, origin time.Time, done func(control.Answer)) {
-	r.now = r.world.Now()
+	r.tick()
 	a := control.Answer{
 		PIDs: map[string][]uint32{}, Sessions: r.Clients(), Moving: r.movers.MovedAt() != 0 && r.now-r.movers.MovedAt() < transit,
 		Claimed: r.numbering.Contests(&q),
@@ -113,7 +113,7 @@ func (r *Relay) claimPIDs() {
 		return
 	}
 	r.world.Census(claim.Question, func(c *control.Census, err error) {
-		if r.now = r.world.Now(); r.numbering.Answered(claim, r.cfg.DrawPID, r.now, c, err) {
+		if r.tick(); r.numbering.Answered(claim, r.cfg.DrawPID, r.now, c, err) {
 			r.claimPIDs()
 		}
 	})

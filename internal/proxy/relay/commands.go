@@ -4,9 +4,10 @@ import (
 	"bytes"
 
 	"holdfast/internal/proxy/relay/block"
-	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
@@ -14,10 +15,6 @@ import (
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
-
-func endsBlock(st *effects.Statement) bool {
-	return st.Kind == effects.Commit || st.Kind == effects.Rollback
-}
 
 // command runs the statements that the proxy carries out itself, under either
 // protocol. more says that a Query goes on after it. If it is handled but not
@@ -67,16 +64,15 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	return false, false
 }
 
-// usable waits for earlier replies, and refuses a command in a failed block.
-func (s *Session) usable() bool {
-	if !s.caughtUp() {
-		return false
+// checkUsable waits for earlier replies, and refuses a command in a failed block.
+func (w *work) checkUsable() flow.Step {
+	switch {
+	case w.flight.Pending() > 0:
+		return flow.WaitUntil(flow.ForReplies)
+	case w.Status() == wire.Failed:
+		return flow.RefuseWith(failure.FailedBlock)
 	}
-	if s.w.Status() == wire.Failed {
-		s.refuse(failure.FailedBlock)
-		return false
-	}
-	return true
+	return flow.Step{}
 }
 
 // commandText returns the text of the one statement being executed.
@@ -87,31 +83,20 @@ func (s *Session) commandText() []byte {
 	return s.w.executing.Text
 }
 
-// control returns a BEGIN command as a statement of the proxy's own.
-func (r *Relay) control(text []byte) *session.Statement {
-	const maxControls, longest = 256, 1024
-	if len(text) > longest {
-		return session.Own(string(text))
-	}
-	if st := r.controls[string(text)]; st != nil {
-		return st
-	}
-	return bounded.Put(r.controls, maxControls, string(text), session.Own(string(text)))
-}
-
 // beginBlock answers BEGIN without a backend if it can. A session that has
 // only begun holds nothing, and the first statement saves a round trip.
 func (s *Session) beginBlock(st *effects.Statement) bool {
 	w := s.w
-	if !s.usable() {
+	if !s.take(w.checkUsable()) {
 		return false
 	}
-	begin := s.r.control(bytes.TrimSpace(s.commandText()))
+	begin := s.r.own.Of(bytes.TrimSpace(s.commandText()))
 	if w.started || w.HasBlock() {
 		// It joins a transaction that is under way, and its options may be refused.
 		if !w.rebegun {
 			if s.enter(nil, nil, nil) {
-				w.rebegun, w.snapshot = true, w.snapshot || st.Isolation == effects.Snapshot
+				w.rebegun = true
+				w.mayKeepSnapshot(st.Isolation == effects.Snapshot)
 				if w.BeginAgain(); w.HasBlock() {
 					s.warn(failure.WarnInBlock)
 				}
@@ -138,13 +123,13 @@ func (s *Session) openBlock() {
 	w := s.w
 	level := effects.DefaultIsolation
 	if w.HasBlock() {
-		s.run(w.OpenedBy().Statement, exchange.Support).reads = exchange.BlockOpened
+		s.run(w.OpenedBy().Statement, exchange.Support).readAs(exchange.BlockOpened)
 		level = w.OpenedBy().Effects.Isolation
 	}
 	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
 	if level == effects.DefaultIsolation && !w.snapshot && (w.HasBlock() || w.journal.Verifying()) {
 		// A reload may have raised the default, and nothing reports that.
-		if w.own |= owesIsolation; !w.HasBlock() {
+		if w.own.Note(exchange.OwesIsolation); !w.HasBlock() {
 			s.askFacts(w.owedIsolation(), 0)
 			s.send(syncMessage, exchange.Support) // from PostgreSQL 18 the batch would otherwise count as a block
 		}
@@ -163,7 +148,7 @@ func (s *Session) gotIsolation(level []byte) {
 // failBlock makes the backend's new block a failed one, as the client's is. The
 // server then decides which error each further request deserves.
 func (s *Session) failBlock() {
-	s.send(s.r.named(wire.Describe, 'S', noStatement), exchange.Optional)
+	s.send(s.r.scratch.Named(wire.Describe, 'S', exchange.NoStatement), exchange.Optional)
 	s.w.commit.Fail()
 	s.endSegment()
 }
@@ -171,7 +156,7 @@ func (s *Session) failBlock() {
 // reopenBlock gives the backend a failed block, after an error at the BEGIN that the client has
 // long had its answer to. Or the client's next statements would each commit on their own.
 func (s *Session) reopenBlock() {
-	s.run(sqlBegin, exchange.Support).reads = exchange.BlockOpened
+	s.run(sqlBegin, exchange.Support).readAs(exchange.BlockOpened)
 	s.failBlock()
 }
 
@@ -228,7 +213,7 @@ func (s *Session) endBlock(st *effects.Statement) bool {
 // leaveBlock ends the client's block, and with chain starts another like it.
 func (s *Session) leaveBlock(chain bool) {
 	w := s.w
-	w.portals = portals{}
+	w.portals.Clear()
 	w.lost.Forget()
 	w.LeaveBlock(chain)
 	s.startBlockClock()
@@ -238,7 +223,7 @@ func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool)
 	w, all := s.w, st.Kind == effects.DeallocateAll
 	// Drivers send it when they please and ignore its reply, so it must not be the first to hear of a failure.
 	hidden := w.lost.Hidden(&w.Client, &s.statements)
-	if !w.lost.LooksOpen() && !hidden && !s.usable() {
+	if !w.lost.LooksOpen() && !hidden && !s.take(w.checkUsable()) {
 		return false
 	}
 	if !all && s.statements.Get([]byte(st.Name)) == nil {
@@ -276,18 +261,10 @@ func (s *Session) join(q *effects.Query, more bool) bool {
 
 // standInForCommand gives the backend a transaction to end. The server treats a batch's later Executes otherwise than its first, so it gets one if more may follow.
 func (s *Session) standInForCommand() {
-	w := s.w
-	follows, seen := !w.HasBlock() && !w.Script.Active() && !s.class.db.Analyzer().Builtin(), 0
-	for msg := range wire.Messages(w.unread()) {
-		if seen++; seen == 2 {
-			follows = follows && msg[0] != wire.Sync
-			break
-		}
-	}
-	if follows {
+	if w := s.w; !w.HasBlock() && !w.Script.Active() && !s.class.db.Analyzer().Builtin() && !frontend.SyncFollows(w.unread()) {
 		s.run(sqlIsolation, exchange.Support)
 	} else {
-		s.sendClose('S', noStatement, exchange.Support)
+		s.sendClose('S', exchange.NoStatement, exchange.Support)
 	}
 }
 
@@ -337,7 +314,8 @@ func (s *Session) executed(e *expect) {
 		s.discardAll()
 	case effects.DiscardSequences:
 		s.forgetSequences()
-		w.delta.Advanced, w.forgotDraws = nil, true
+		w.delta.DiscardSequences()
+		w.forgotDraws = true
 	}
 }
 
@@ -371,5 +349,5 @@ func (s *Session) discardAll() {
 	s.forgetSequences()
 	b.forgetEverything()
 	w.delta.Truncate(0)
-	w.resync = s.startup.Len() > 0
+	w.epilogue.Discarded(s.startup.Len() > 0)
 }

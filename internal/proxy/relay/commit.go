@@ -2,11 +2,13 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/leftover"
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -17,7 +19,7 @@ import (
 // A COMMIT, or the Sync or the end of a Query that stands for one, takes these steps. So does a ROLLBACK.
 //
 //	commit       sends a marker, the commit and the epilogue in one packet, and has the session drain
-//	ended        takes the ReadyForQuery that says that the transaction is over
+//	commit.Ended takes the ReadyForQuery that says that the transaction is over
 //	settle       is called by step once all of that is answered, and sends whatever more is needed
 //	finish       keeps the transaction's changes to the session, and gives the backend up
 //	awaitProof   waits for the quorum, if the backend has not; before finish, if there are such changes (hold.go)
@@ -28,13 +30,7 @@ import (
 // If the backend is lost on the way, interrupted (recover.go) takes over.
 //
 // Each step is an event for the attempt's replay.Commit, whose phase decides what the client may be told.
-// The outbox holds the proof that the quorum has what the backend said, and weighCommit passes that on.
-//
-// The epilogue reads back what the transaction has left in the session. It has a barrier, which is a
-// further commit that waits for the standbys, if the transaction's own may not have.
-
-// markable is the effects that make a commit matter.
-const markable = outline.Markable
+// The outbox holds the proof that the quorum has what the backend said, and commit.Weigh passes that on.
 
 // ending is the state of an attempt's commit, and of what follows it.
 type ending struct {
@@ -42,39 +38,38 @@ type ending struct {
 	closedBy *effects.Statement // the client's COMMIT or ROLLBACK, if it is owed a tag
 	atCommit bool               // the client's COMMIT has been reached, and ends its block even if it cannot be sent
 	erred    bool               // in this segment
-	triggers
-	refusal *wire.Error
-	refused *wire.Error // the proxy's own, which has ended the client's block
+	triggers commit.Triggers
+	naming   commit.Naming
+	refusal  *wire.Error
+	refused  *wire.Error // the proxy's own, which has ended the client's block
 
-	epilogue  stage
-	noticed   int // bytes, by its commit
-	retries   int
-	rollbacks int
-	holdings  leftBehind
-	resync    bool // the backend has lost the settings from the startup packet
+	epilogue commit.Epilogue
+	holdings leftBehind
 
 	discarded      *discarded
 	paramsFixed    bool // the backend has gone on to report for others
 	ownedSequences bool // the backend's values were this session's until another followed it
 }
 
-type stage uint8
-
-const (
-	notSent stage = iota
-	sent
-	failed
-)
-
 // commit ends the backend's transaction. st is the client's COMMIT or
 // ROLLBACK, or nil for the end of an implicit transaction.
+//
+// After any wait all of its guards run again. So each holds at the moment of the send, and they go by what each needs or costs:
+//
+//  1. What still adds to the transaction or changes its effects comes first, since the rest go by those: a cursor's rows, settings put back.
+//  2. A listener's notifications, and a replay's comparison. They can fail the transaction, which then need not wait for anything else.
+//  3. The gate: a live lease, no half row, the fleet's replays. A closed gate is met before any statement of the proxy's is sent for the commit.
+//  4. What the transaction has left in the session is asked while it can still be rolled back, and heard before a commit that may outlive its backend.
+//  5. The schema check, which can restart it, and only then the announcement and the exposure, for which the whole fleet waits.
+//  6. A cancel on its way must land before the triggers and the marker, where it would cut the wait for the standbys short.
+//  7. Deferred triggers are last, since no code of the client's may run between them and the marker.
 func (s *Session) commit(st *effects.Statement) bool {
 	if !s.copiedCursor() {
 		return false
 	}
 	w := s.w
 	commits := (st == nil || st.Kind == effects.Commit) && w.Status() != wire.Failed
-	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&markable != 0)
+	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&commit.Markable != 0)
 	if w.Status() != wire.Failed {
 		if w.putBack.Owes() {
 			w.putBack.PutBack(s.carrying())
@@ -84,11 +79,10 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
-	if commits && !w.plan.Read() && !s.verified() || marked && (!s.admitted(false) || !s.betweenRows()) {
+	if commits && !w.plan.Read() && !s.take(w.checkReplay()) || marked && (!s.take(s.checkGate(false)) || !s.take(s.checkRows())) {
 		return false
 	}
-	if commits && !w.plan.Read() && s.yieldsToReplays(nil) { // a new epoch begins with the fleet's replays
-		s.waitAtGate()
+	if !s.take(flow.If(commits && !w.plan.Read() && s.yieldsToReplays(nil), flow.WaitAtGate)) { // a new epoch begins with the fleet's replays
 		return false
 	}
 	if w.Status() != wire.Failed && !s.knowsWhatItMade() || marked && !s.heardWhatItLeaves() {
@@ -98,17 +92,18 @@ func (s *Session) commit(st *effects.Statement) bool {
 		return false
 	}
 	if s.backend.cancels > 0 { // one that landed in the commit would cut its wait short
-		s.park(forRoom)
-		return false
+		return s.take(flow.WaitUntil(flow.ForRoom))
 	}
-	if w.AsksChain(st, &w.delta) && !w.own.has(firedDeferred) {
+	if w.AsksChain(st, &w.delta) && !w.triggers.Fired() {
 		s.readChain(commits)
 	}
-	if commits && !w.own.has(firedDeferred) && (w.sets.TriggersMaySet() && w.mayDefer() || w.sets.CursorsMaySet() && w.flags&effects.Acquires != 0) {
+	if commits && !w.triggers.Fired() && (w.sets.TriggersMaySet() && w.mayDefer() || w.sets.CursorsMaySet() && w.flags&effects.Acquires != 0) {
 		s.carrying().ReviveChanges()
 	}
-	if marked && !s.heardTriggers() {
-		return false
+	if marked && w.awaitsTriggers() {
+		if s.fireDeferred(); !s.take(flow.WaitUntil(flow.ForReplies)) {
+			return false
+		}
 	}
 	s.sendAtCommit(st, commits, marked)
 	w.flight.Drain()
@@ -120,7 +115,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 func (s *Session) closeBlock(st *session.Statement) {
 	s.run(s.commitAsWritten(st), exchange.Closing)
 	queue := &s.backend.queue
-	queue.At(queue.Len() - 1).role = exchange.Optional
+	queue.At(queue.Len() - 1).mayFail()
 }
 
 // mark leaves evidence of the commit in the WAL. The replies so far are flushed
@@ -146,21 +141,25 @@ func (s *Session) mark() {
 	if w.mayDefer() && !w.sets.TriggersMaySet() && !late {
 		s.fireDeferred()
 	}
-	s.excuseLongCommit()
-	r.serial++
-	w.commit.Mark(replay.Marker{Token: s.tokenNumber(), From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
-	if late {
-		s.sendMarkerFirst()
-	} else {
-		s.sendMarker()
+	for _, excuse := range commit.Excuses(w.flags, w.exposures.Exposed()) {
+		s.run(excuse, exchange.Closing)
 	}
+	w.commit.Mark(replay.Marker{Token: r.tokens.Number(w.holdings.Assurance()), From: control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}, Async: async})
+	if !late {
+		s.sendMarker()
+		return
+	}
+	const name = "lock_timeout" // the triggers keep the client's
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(setbatch.KeptPrefix+name), []byte(name))
+	s.sendMarker()
+	s.run(setbatch.SQLCopy, exchange.Closing, []byte(name), []byte(setbatch.KeptPrefix+name))
 }
 
 // sendEpilogue asks what the transaction has left in the session. It follows
 // the commit without waiting, and is sent again if that assumption fails.
 func (s *Session) sendEpilogue() {
 	w := s.w
-	if w.epilogue = sent; w.own.has(putOffCheck) {
+	if w.epilogue.Send(); w.own.Has(exchange.PutOffCheck) {
 		s.checkSchema(exchange.Optional) // a failed block could not run it
 	}
 	s.w.signed.SignOffAfter((*sender)(s), &s.w.commit)
@@ -175,56 +174,22 @@ func (s *Session) sendEpilogue() {
 	}
 	if w.commit.Risk().Barrier {
 		s.run(sqlBarrier, exchange.Epilogue)
-		s.send(syncMessage, exchange.Epilogue).reads = exchange.BarrierDone
+		s.send(syncMessage, exchange.Epilogue).readAs(exchange.BarrierDone)
 	} else if w.flight.Open() {
 		s.send(syncMessage, exchange.Epilogue)
 	}
 	s.readSequences()
 }
 
-// ended takes the backend's word that the transaction is over.
-func (s *Session) ended() {
-	w := s.w
-	switch c := &w.commit; {
-	case !c.Logged:
-	case c.Async, w.exposures.Exposed(), s.r.frontier.Latest.Wary:
-		w.out.Doubt(s.r.frontier.LazyTicket())
-	case !c.Risk().Barrier && !c.Failed():
-		w.out.Outlived()
-	}
-	w.commit.Idle()
-	s.weighCommit()
-}
-
-// passedBarrier takes its word that the barrier has waited for the standbys.
-func (s *Session) passedBarrier() {
-	if frontier := &s.r.frontier; frontier.Latest.Wary {
-		s.w.out.Doubt(frontier.LazyTicket())
-	} else {
-		s.w.out.Outlived()
-	}
-	s.w.commit.Idle()
-	s.w.commit.Barrier()
-	s.weighCommit()
-}
-
-// weighCommit has a commit proven together with the replies that tell of it.
-func (s *Session) weighCommit() {
-	if !s.w.out.Unproven() {
-		s.w.commit.Safe()
-	}
-}
-
 // settle runs when everything sent has been answered, and decides what follows.
 func (s *Session) settle() {
-	const maxRetries = 2
 	w, b := s.w, s.backend
 	if s.noteAlive(); w.flight.Open() { // only a Flush was waited for
 		w.flight.GoOn()
 		return
 	}
 	if b.cancels > 0 {
-		s.park(forRoom)
+		s.park(flow.ForRoom)
 		return
 	}
 	if w.backendBlock.Reopen() && w.backendStatus == wire.Idle {
@@ -237,34 +202,32 @@ func (s *Session) settle() {
 	if w.erred = false; w.commit.Phase() == replay.Void {
 		s.sealOutput() // no commit has waited for its values, which currval can still show
 	}
-	switch {
-	case s.crowded():
+	if s.crowded() {
 		b.lose(nil)
-	case !s.judgedAgain(): // the schema may have changed under its statements
-	case w.backendStatus == wire.Failed && w.rollbacks > maxRetries:
+		return
+	}
+	if !s.judgedAgain() { // the schema may have changed under its statements
+		return
+	}
+	switch next := w.epilogue.Settle(w.backendStatus, &w.backendBlock, w.commit.Risk().Barrier); {
+	case next == commit.GiveUp:
 		b.lose(nil)
-	case w.backendStatus == wire.Failed && (w.backendBlock.Wrapped() || w.backendBlock == block.ToRollBack):
-		w.backendBlock.Abort()
-		w.rollbacks++ // a cancel can fail this too
+	case next == commit.RollBack:
 		w.commit.RollBack()
 		s.run(sqlRollback, exchange.Epilogue)
-		s.send(syncMessage, exchange.Epilogue).reads = exchange.TransactionOver
+		s.send(syncMessage, exchange.Epilogue).readAs(exchange.TransactionOver)
 		s.sendEpilogue()
-	case w.backendStatus != wire.Idle:
+	case next == commit.StayInBlock:
 		s.stayInBlock()
-	case w.epilogue == failed && w.retries >= maxRetries:
-		b.lose(nil)
-	case w.epilogue != sent || w.commit.Risk().Barrier: // an error has skipped it, or more has turned out to be needed
-		w.retries++
+	case next == commit.SendAgain:
 		s.sendEpilogue()
-	case w.resync:
-		w.resync = false
+	case next == commit.Resync:
 		s.prelude(nil, nil)
 		s.endSegment()
 	case w.out.Unproven() && !w.replica && !s.leavesNothing():
 		s.awaitProof() // before it keeps anything
 	default:
-		s.weighCommit()
+		commit.Weigh(&w.commit, &w.out)
 		s.finish()
 	}
 }
@@ -273,9 +236,10 @@ func (s *Session) settle() {
 func (s *Session) stayInBlock() {
 	w := s.w
 	w.flight.GoOn()
-	w.closedBy, w.epilogue = nil, notSent
+	w.epilogue.Cancel()
+	w.closedBy = nil
 	if w.backendStatus == wire.Failed {
-		w.own &^= firedDeferred // the server has skipped that, or a rollback to a savepoint will undo it
+		w.triggers.FailBlock()
 	}
 	w.commit.InBlock(w.backendStatus == wire.Failed)
 	w.noteAnswered()
@@ -293,7 +257,10 @@ func (s *Session) stayInBlock() {
 func (s *Session) finish() {
 	w, b := s.w, s.backend
 	if !w.replica {
-		s.countTraffic()
+		over := commit.Finished{Executed: w.executed, Read: w.plan.Read(), Opaque: w.flags&effects.Opaque != 0, Silent: w.out.Len() == 0, Queued: w.queued, Running: s.r.now - w.sentAt}
+		if over.Count(&s.r.traffic, &w.commit, s.leavesNothing) {
+			s.r.counters.AsyncCommits++
+		}
 	}
 	if w.commit.Failed() && w.commit.ByItself() {
 		if w.delta.Any(session.Lent | session.ResetAll) {
@@ -365,7 +332,7 @@ func (s *Session) acknowledge() {
 	if s.serves == nil {
 		r.countOver(w)
 	}
-	s.noteResultSize()
+	s.largeRead.Note(w.first, w.plan.Read(), w.passed)
 	if w.commit.Token != 0 || w.commit.ByItself() {
 		if s.seen.SawPrimary(&r.frontier); !w.commit.Failed() && !s.listenerOnlyRead() {
 			s.request.TakeEffect()
@@ -376,9 +343,9 @@ func (s *Session) acknowledge() {
 	}
 	if w.refused != nil {
 		w.lost.Refuse(&w.Client, w.refused)
-		w.portals = portals{}
+		w.portals.Clear()
 	} else {
-		w.Rechain(&w.delta, r.control)
+		w.Rechain(&w.delta, r.own.Of)
 		s.leaveBlock(w.closedBy != nil && w.closedBy.Chain)
 	}
 	s.listening.Settle()
@@ -390,4 +357,23 @@ func (s *Session) acknowledge() {
 func (w *work) endBlockBy(err *wire.Error) {
 	w.refused = failure.Repeated(err)
 	w.backendBlock.Abort()
+}
+
+// leavesNothing reports whether the transaction's end leaves the session as it
+// was, so that there is nothing to take back if a failover undoes it.
+func (s *Session) leavesNothing() bool {
+	w := s.w
+	return w.flags&commit.Lasting == 0 && w.commit.Risk() == replay.Risk{} && !w.epilogue.OwesSettings() && s.pin == 0 && s.nextPin() == 0 &&
+		!w.delta.Any(session.Outlasting)
+}
+
+// sendMarker sends the marker that suits the commit.
+func (s *Session) sendMarker() {
+	token, marker := s.appendToken(make([]byte, 0, 72)), commit.Marker(s.w.flags, s.w.commit.Async)
+	if !s.w.commit.Async {
+		s.run(marker, exchange.Closing, token).readAs(exchange.MarkerWritten)
+		return
+	}
+	permit := commit.Permit(s.r.frontier.Latest.AsyncBelow)
+	s.run(marker, exchange.Closing, token, permit[:]).readAs(exchange.MarkerWritten)
 }

@@ -4,16 +4,11 @@ import (
 	"runtime/debug"
 
 	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/replay"
-	"holdfast/internal/shared/wire"
 )
 
 // A panic means that some rule has met a state that it was not written for. Nearly all
 // state belongs to one session and its backend, so those are given up and the rest go on.
 // What breaks in the pools or the frontier still ends the process.
-
-var errBroken = failure.WithSeverity(wire.SeverityFatal, failure.Explained(failure.Because(replay.InternalError, failure.New(failure.CodeInternal, "the proxy has met an internal error")),
-	"Its log has the details.", "Connect again."))
 
 // guarded runs some of a session's rules.
 func (s *Session) guarded(rules func()) {
@@ -54,7 +49,7 @@ func (s *Session) endAfterPanic(b *Backend) {
 		s.client.Interrupt(s.report(failure.CommitUnknown))
 		s.request.TellDoubt()
 	}
-	s.end(errBroken)
+	s.end(failure.Broken)
 	for _, other := range others {
 		other.interrupted(b, nil)
 	}

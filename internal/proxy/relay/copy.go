@@ -2,6 +2,9 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -20,7 +23,7 @@ func (s *Session) copyIn() {
 	}
 	b := s.backend
 	if b.link.Buffered() > highWater {
-		s.park(forRoom)
+		s.park(flow.ForRoom)
 		return
 	}
 	switch msg[0] {
@@ -29,11 +32,11 @@ func (s *Session) copyIn() {
 		s.terminate()
 		return
 	case wire.CopyData:
-		msg = alike(w.unread(), len(msg), min(holdBack, s.r.cfg.MaxMessage))
+		msg = frontend.Alike(w.unread(), len(msg), min(pacing.HoldBack, s.r.cfg.MaxMessage))
 		b.link.Write(msg)
 	case wire.CopyDone, wire.CopyFail:
 		b.link.Write(msg)
-		if w.flight.EndCopy(msg[0] == wire.CopyFail || !s.mayGoOnAfterCopy()); w.flight.Draining() {
+		if w.flight.EndCopy(msg[0] == wire.CopyFail || !w.mayGoOnAfterCopy(b.queue.Front())); w.flight.Draining() {
 			s.flush()
 		}
 	default:
@@ -47,37 +50,9 @@ func (s *Session) copyIn() {
 	w.Consume(len(msg))
 }
 
-// copiedAhead reports whether the client has sent all of a Query's COPY without waiting
-// to be asked, as pgx does. The CopyInResponse can then travel with the rest of the reply.
-func (s *Session) copiedAhead(e *expect) bool {
-	if e.sent != wire.Query || s.w.journal.Verifying() {
-		return false
-	}
-	for msg := range wire.Messages(s.w.unread()) {
-		if msg[0] != wire.CopyData {
-			return msg[0] == wire.CopyDone
-		}
-	}
-	return false
-}
-
-// alike returns the message of n bytes that starts p, with the whole ones of its
-// type that follow it, as far as they fit in limit. Rows are handled in such runs.
-func alike(p []byte, n, limit int) []byte {
-	for limit = min(limit, len(p)); n < limit && p[n] == p[0]; {
-		next := wire.Size(p[n:])
-		if next <= 0 || next > limit-n {
-			break
-		}
-		n += next
-	}
-	return p[:n]
-}
-
 // mayGoOnAfterCopy reports whether what follows the COPY, which is usually the
 // commit, can travel with its CopyDone, as it would behind any other statement.
-func (s *Session) mayGoOnAfterCopy() bool {
-	w, e := s.w, s.backend.queue.Front()
+func (w *work) mayGoOnAfterCopy(e *expect) bool {
 	if w.flight.Pending() != 1 || len(e.fx) != 1 || e.fx[0].Flags&(effects.CopyIn|effects.Unparsed) != effects.CopyIn {
 		return false // another COPY may follow in the same text
 	}

@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -39,7 +40,7 @@ func (s *Session) copiedCursor() bool {
 	if !s.caughtUp() {
 		return false
 	}
-	if w.flags &^= effects.Holds | effects.Acquires | effects.ForceMarker; !c.Finish() {
+	if w.ruleOut(effects.Holds | effects.Acquires | effects.ForceMarker); !c.Finish() {
 		s.declareAgain()
 		return false
 	}
@@ -72,17 +73,17 @@ func (s *Session) returnsCursors(stmts []effects.Statement, bind []byte, ahead b
 }
 
 // checkCursors has such statements run on a backend that the session may keep.
-func (s *Session) checkCursors(stmts []effects.Statement, bind []byte) step {
+func (s *Session) checkCursors(stmts []effects.Statement, bind []byte) flow.Step {
 	switch w := s.w; {
 	case !s.returnsCursors(stmts, bind, !w.started):
 	case w.plan.Read():
-		return step{kind: restartAsWrite}
+		return flow.Step{Kind: flow.RestartAsWrite}
 	case w.plan.LoneWrite() && !w.avoid.Stacks():
-		return step{kind: restartUnstacked}
+		return flow.Step{Kind: flow.RestartUnstacked}
 	case !s.mayPin():
-		return waitUntil(forPin)
+		return flow.WaitUntil(flow.ForPin)
 	}
-	return step{}
+	return flow.Step{}
 }
 
 // returnCursors declares them on the backend, and so pins the session. Ahead of its transaction, no rollback can undo that.
@@ -103,6 +104,6 @@ func (s *Session) returnCursors(stmts []effects.Statement, bind []byte, ahead bo
 		s.w.delta.Append(session.LentCursors, "")
 	}
 	s.setPin(s.pin | session.HeldCursors)
-	s.w.flags |= effects.Holds
+	s.w.mayHaveDone(effects.Holds)
 	s.backend.reuse.Soil(&s.user)
 }

@@ -6,6 +6,8 @@ import (
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -13,8 +15,8 @@ import (
 
 // cursorCommand is command for a session with kept cursors. p is the portal that is being executed, if any, for that many rows.
 func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, more bool, p *portal, limit int) (handled, done bool) {
-	if p != nil && p.fetched != nil {
-		return true, s.usable() && s.answerFetch(p.fetched, limit)
+	if p != nil && p.Fetched() != nil {
+		return true, s.take(s.w.checkUsable()) && s.answerFetch(p.Fetched(), limit)
 	}
 	if !s.cursors.Any() || len(stmts) != 1 {
 		return false, false
@@ -23,7 +25,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 	switch {
 	case c == nil && command.Verb != effects.CloseAllCursors:
 		return false, false
-	case !s.usable():
+	case !s.take(s.w.checkUsable()):
 		return true, false
 	case command.Verb == effects.CloseAllCursors:
 		s.cursors.CloseAll()
@@ -49,12 +51,12 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 	case !s.roomToFetch():
 		return true, false
 	}
-	answer := s.fetch(q, more, c, command, p.resultFormats())
+	answer := s.fetch(q, more, c, command, p.ResultFormats())
 	switch {
 	case answer == nil:
 		return true, false
 	case p != nil:
-		p.fetched, p.done = answer, command.Verb == effects.MoveCursor
+		p.Fetch(answer, command.Verb == effects.MoveCursor)
 	case command.Verb == effects.FetchCursor:
 		s.w.out.Add(c.Description)
 	}
@@ -68,7 +70,7 @@ func (s *Session) roomToFetch() bool {
 	}
 	full := s.client.Buffered() > highWater
 	if full {
-		s.park(forRoom)
+		s.park(flow.ForRoom)
 	}
 	return !full
 }
@@ -103,36 +105,28 @@ func (s *Session) answerFetch(answer *cursors.Answer, limit int) bool {
 	return true
 }
 
-// resultFormats returns the end of the portal's Bind. Without one, all is text.
-func (p *portal) resultFormats() []byte {
-	if p == nil {
-		return noParameters
-	}
-	return cursors.Formats(p.bind)
-}
-
 // describeCursor answers a Describe of a kept cursor, or of a FETCH from one. It reports whether the message is that.
 func (s *Session) describeCursor(msg []byte, kind byte, name []byte) bool {
 	w := s.w
-	p, command := w.portals.get(name), effects.CursorCommand{Verb: effects.FetchCursor}
+	p, command := w.portals.Get(name), effects.CursorCommand{Verb: effects.FetchCursor}
 	var c *session.Cursor
 	if st := s.statements.Get(name); kind == 'S' && st != nil && st.Query != nil {
 		command, c = s.cursors.CommandOn(st.Query.Statements, st.Text, s.told.Lexing)
 		p = nil
 	} else if kind == 'P' && p != nil {
-		command, c = s.cursors.CommandOn(p.query.Statements, p.st.Text, s.told.Lexing)
+		command, c = s.cursors.CommandOn(p.Query.Statements, p.Statement.Text, s.told.Lexing)
 	} else if found, kept := s.cursors.Get(string(name)); kind == 'P' && kept {
 		c = &found
 	}
 	if c == nil || command.Verb != effects.FetchCursor {
 		return false
 	}
-	if !s.usable() {
+	if !s.take(s.w.checkUsable()) {
 		return true
 	}
-	description := cursors.Describe(c.Result, p.resultFormats())
+	description := cursors.Describe(c.Result, p.ResultFormats())
 	if w.Consume(len(msg)); kind == 'S' {
-		w.out.Add(describeNoParameters)
+		w.out.Add(frontend.DescribeNoParameters)
 	}
 	w.out.Add(description)
 	s.deliverLocal()
@@ -142,11 +136,11 @@ func (s *Session) describeCursor(msg []byte, kind byte, name []byte) bool {
 // executeCursor answers an Execute that names a kept cursor as its portal. It reports whether the message does.
 func (s *Session) executeCursor(msg, name []byte, limit int) bool {
 	c, kept := s.cursors.Get(string(name))
-	if !kept || !s.usable() {
+	if !kept || !s.take(s.w.checkUsable()) {
 		return kept
 	}
 	command := effects.CursorCommand{Verb: effects.FetchCursor, Count: cmp.Or(max(limit, 0), effects.AllRows)}
-	if answer := s.fetch(nil, false, &c, command, noParameters); answer != nil {
+	if answer := s.fetch(nil, false, &c, command, frontend.NoParameters); answer != nil {
 		s.w.Consume(len(msg))
 		answer.ForExecute()
 		s.answerFetch(answer, limit)
@@ -188,9 +182,9 @@ func (s *Session) giveUpSnapshot() {
 }
 
 // checkFetchedEarly comes before a statement for which the server takes the snapshot.
-func (s *Session) checkFetchedEarly() step {
+func (s *Session) checkFetchedEarly() flow.Step {
 	if w := s.w; w.fetchedEarly && w.snapshot && !w.putBack.Queried() && w.Status() != wire.Failed && w.journal.Told() {
-		return refuseWith(cursors.ErrFetchedEarly)
+		return flow.RefuseWith(cursors.ErrFetchedEarly)
 	}
-	return step{}
+	return flow.Step{}
 }

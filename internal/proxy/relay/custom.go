@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/setbatch"
@@ -54,7 +56,7 @@ func (o *asking) IsAllOfIt() bool {
 
 func (o *asking) IsPastMoving() bool {
 	w := o.w
-	return w.journal.Told() || w.journal.Verifying() || w.history.Recovered() || w.flags&markable != 0 || w.basis.Bar(w.asRun()) != ""
+	return w.journal.Told() || w.journal.Verifying() || w.history.Recovered() || w.flags&commit.Markable != 0 || w.basis.Bar(w.asRun()) != ""
 }
 
 func (o *asking) ReadsCommitted() bool {
@@ -137,7 +139,7 @@ func (b *Backend) homeFor(s *Session) custom.Home {
 }
 
 // askUnnamed asks about the settings that hidden code may have made, once the backend has the session's state.
-func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) step {
+func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) flow.Step {
 	v, names := s.customs().AskUnnamed(stmts, bind, s.hiddenOn.homeFor(s), s.w.isStacked())
 	if names != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) { setbatch.Read((*sender)(s), names, role) })

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/replay"
 )
 
@@ -22,7 +23,7 @@ func (s *Session) timing() deadline.Request {
 	r, w := s.r, s.w
 	return deadline.Request{
 		Limits: r.limits(), Now: r.now, Frontier: &r.frontier, Clock: &w.clock, Client: &s.carried,
-		ReadyAt: s.readyAt, Since: w.since, Adopted: s.kept.Heir().WaitedEarlier(&w.clock), ForPrimary: w.wait == forPrimary || w.wait == forVerdict,
+		ReadyAt: s.readyAt, Since: w.since, Adopted: s.kept.Heir().WaitedEarlier(&w.clock), ForPrimary: w.wait == flow.ForPrimary || w.wait == flow.ForVerdict,
 	}
 }
 
@@ -41,25 +42,25 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		return
 	}
 	q := s.timing()
-	if w.hold.Waiting() && (w.wait <= forRoom || w.wait == forSafe) {
+	if w.hold.Waiting() && (w.wait <= flow.ForRoom || w.wait == flow.ForSafe) {
 		if w.hold.Check(q, elapsed) == deadline.TimeOut {
 			s.timedOut()
 			return
 		}
-		if w.wait == forSafe && !w.journal.Verifying() { // a replay has its own limit too
+		if w.wait == flow.ForSafe && !w.journal.Verifying() { // a replay has its own limit too
 			return
 		}
 	}
 	switch paused := r.isPaused(s.class.db) && r.serving(); w.wait {
-	case forPrimary, forFresh, forBackend, forSafe:
+	case flow.ForPrimary, flow.ForFresh, flow.ForBackend, flow.ForSafe:
 		if paused {
-			if q.Postpone(); w.wait == forPrimary && !w.started && s.holdsUpPause() {
+			if q.Postpone(); w.wait == flow.ForPrimary && !w.started && s.holdsUpPause() {
 				s.wake()
 			}
 			return
 		}
 		var turn *pool.Request
-		if w.wait == forBackend {
+		if w.wait == flow.ForBackend {
 			turn = &w.request
 		}
 		switch step := q.CheckWait(elapsed, turn); {
@@ -67,11 +68,11 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.timedOut()
 		case step == deadline.LeaveQueue:
 			s.fail(failure.NoBackend)
-		case w.wait == forBackend:
+		case w.wait == flow.ForBackend:
 			s.tendRescue()
 			s.leaveStalledPool()
 		}
-	case forVerdict:
+	case flow.ForVerdict:
 		switch {
 		case q.CheckVerdict(elapsed, w.owesClient() && !s.kept.Heir().Waits()) == deadline.WaitOn: // a new worker needs time to reach an agent
 		case s.kept.Heir().Waits():
@@ -79,13 +80,13 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		default:
 			s.giveUpVerdict()
 		}
-	case forTask:
+	case flow.ForTask:
 		if w.schema.Publishing() && q.OutageOutlasts(elapsed) {
 			s.acknowledge() // with no primary nobody is judged, and every proxy reads the next one's catalog
 		}
-	case forNews:
+	case flow.ForNews:
 		s.checkNews(elapsed)
-	case forHub:
+	case flow.ForHub:
 		if paused {
 			return
 		}
@@ -93,7 +94,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.listening.DropUnheard()
 			s.wakeToRefuse(refusal)
 		}
-	case forReplies, forRoom:
+	case flow.ForReplies, flow.ForRoom:
 		if w.commit.Ending() && w.flight.Asked() == 0 && !r.serving() {
 			q.NoteWait(0) // its commit may yet be answered, and more of the request may follow
 		}
@@ -102,7 +103,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		} else if w.journal.Verifying() && q.CheckReplay(!w.clientIdle() && s.client.Buffered() == 0) == deadline.TimeOut {
 			s.fail(failure.NotReplayed(replay.TooSlow))
 		}
-	case forPin:
+	case flow.ForPin:
 		if r.pinWaiters++; s.mayPin() {
 			s.wake()
 		} else if s.told == nil {
@@ -128,11 +129,11 @@ func (s *Session) timedOut() {
 	switch w := s.w; {
 	case w.journal.Verifying() && w.clientIdle():
 		s.fail(failure.NotReplayed(replay.NoPrimary))
-	case w.wait == forBackend && s.r.serving():
+	case w.wait == flow.ForBackend && s.r.serving():
 		s.fail(failure.NoBackend) // a primary came in time, but its queue was too long
-	case w.wait == forSafe && s.r.serving() && s.timing().SpentInQueues():
+	case w.wait == flow.ForSafe && s.r.serving() && s.timing().SpentInQueues():
 		s.fail(failure.NoBackend) // a queue has left it only a moment for the quorum
-	case w.wait == forPrimary && s.r.serving() && w.exposures.Awaits():
+	case w.wait == flow.ForPrimary && s.r.serving() && w.exposures.Awaits():
 		s.fail(exposure.ErrNoTurn)
 	case !w.started && !w.history.Recovered():
 		s.fail(w.clock.Refusal())

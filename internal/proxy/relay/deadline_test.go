@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/relay/failure"
-
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 )
 
 // All times in these tests are simulated.
@@ -78,7 +79,7 @@ func TestTheWaitForAVerdictCountsFromTheStartOfTheOutage(t *testing.T) {
 		w.play(700 * time.Millisecond)
 		w.crash()
 		w.play(20 * time.Millisecond)
-		w.want("it waits for a verdict under the lease", c.s.w.wait == forVerdict && w.relay.serving(), true)
+		w.want("it waits for a verdict under the lease", c.s.w.wait == flow.ForVerdict && w.relay.serving(), true)
 		if code := c.await(sent); code != failure.CodeOutcomeUnknown && code != failure.CodeNoPrimary || w.now-sent < 9*time.Second {
 			t.Errorf("after %q it got %q in %v", before, code, w.now-sent)
 		}
@@ -220,7 +221,7 @@ func TestAReplyThatIsHeldAfterALongWaitIsRefusedInTime(t *testing.T) {
 	c.query("insert into t values (2)")
 	w.wait(6 * time.Second)
 	hog.s.Closed()
-	w.lagBy(5*time.Second, func() bool { return c.s.w == nil || c.s.w.wait == forInput })
+	w.lagBy(5*time.Second, func() bool { return c.s.w == nil || c.s.w.wait == flow.ForInput })
 	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
 	w.want("it came in time", w.now-sent <= w.relay.cfg.Hold, true)
 }
@@ -337,11 +338,11 @@ func TestAWaitThatIsOverLeavesNoDeadline(t *testing.T) {
 	w.down = true
 	w.playUntil(func() bool { return !w.relay.serving() })
 	c.s.Receive(simpleQuery("commit"))
-	w.want("the commit waits for the lease", c.s.w.wait, forPrimary)
+	w.want("the commit waits for the lease", c.s.w.wait, flow.ForPrimary)
 	slow := w.serverOf(c)
 	w.down, slow.paused = false, true
 	w.play(w.relay.cfg.Hold + time.Second)
-	w.want("it waits for its answer", c.s.w.wait, forReplies)
+	w.want("it waits for its answer", c.s.w.wait, flow.ForReplies)
 	slow.flushed = nil
 	w.crash()
 	w.play(time.Second)

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/blockread"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -40,7 +41,7 @@ func (s *Session) delegate(read singleRead) {
 		}
 	}
 	d.Begin(&r.delegates.Errands, r.now+blockread.Patience(s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout), s.class.logins.Timeout(&s.settings, "statement_timeout")))
-	d.read, d.waiting = read, s.park(forDelegate)
+	d.read, d.waiting = read, s.park(flow.ForDelegate)
 	r.delegates.list = append(r.delegates.list, d)
 
 	own := d.session
@@ -58,7 +59,7 @@ func (s *Session) leaveToOwner() {
 		s.serves.owner.class.undelegated.Add(s.serves.read.query, s.r.now)
 	}
 	s.serves.GiveUp()
-	s.park(forDelegate)
+	s.park(flow.ForDelegate)
 }
 
 // tendDelegates wakes the owners of those that are done or overdue. An owner that has been interrupted has stopped waiting.
@@ -70,7 +71,7 @@ func (r *Relay) tendDelegates() {
 		own, at, stuck := d.session, blockread.Done, false
 		if w := own.w; w != nil {
 			// It gets less time in a queue than another read would, since the owner keeps a backend meanwhile.
-			if at, stuck = blockread.Waiting, w.wait == forBackend && r.now-w.since >= r.cfg.ReplicaWait; w.flight.Pending() > 0 {
+			if at, stuck = blockread.Waiting, w.wait == flow.ForBackend && r.now-w.since >= r.cfg.ReplicaWait; w.flight.Pending() > 0 {
 				at = blockread.Running
 			}
 		}
@@ -113,7 +114,7 @@ func (d *delegate) answer() bool {
 		read.st = d.session.statements.Get(nil)
 		s.statements.Put("", read.st)
 	}
-	w.portals.put(nil, portal{st: read.st, query: read.query, delegated: read.Bind})
+	w.portals.Put(nil, portal{Statement: read.st, Query: read.query, Delegated: read.Bind})
 	w.Consume(len(read.Whole) - len(syncMessage))
 	w.executing = read.st
 	return true

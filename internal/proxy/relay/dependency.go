@@ -31,8 +31,8 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	w.history.Executes(effects.ProvenRead(st) && !st.RunsCode)
 	s.restOn(on, tables)
 	w.tenure.Executing(st)
-	for _, p := range w.portals.fetchedBy(st) {
-		if !p.sent && !provenReads(p.query.Statements) { // this runs it, and gives no count of its own
+	for _, p := range w.portals.FetchedBy(st) {
+		if !p.Sent() && !provenReads(p.Query.Statements) { // this runs it, and gives no count of its own
 			s.restOn(effects.OnChance, nil)
 		}
 	}
@@ -64,30 +64,22 @@ func (s *Session) noteSuspended(e *expect) {
 
 // mayFetch comes just before an Execute is sent.
 func (s *Session) mayFetch(name []byte, limit int) bool {
-	w, p := s.w, s.w.portals.get(name)
-	if cause := w.basis.FetchRefusal(); cause != "" && p != nil && p.sent && p.replayed {
+	w, p := s.w, s.w.portals.Get(name)
+	if cause := w.basis.FetchRefusal(); cause != "" && p != nil && p.Sent() && p.Replayed {
 		s.fail(failure.NotReplayed(cause))
 		return false
 	}
-	if p != nil && p.sent || limit > 0 && (limit > 1 || len(name) > 0) {
+	if p != nil && p.Sent() || limit > 0 && (limit > 1 || len(name) > 0) {
 		w.basis.FetchesInParts()
 	}
 	if p != nil {
-		p.sent = true
+		p.Execute()
 	}
 	if p != nil && limit > 0 {
-		w.tenure.MayCut(p.query.Statements, s.r.surelySeen())
+		w.tenure.MayCut(p.Query.Statements, s.r.surelySeen())
 	}
 	if len(name) > 0 { // it may be a cursor's
 		w.draws.RunCursors(w.owesNoReply())
 	}
 	return true
-}
-
-// fetchedBy returns those that a statement may read as cursors.
-func (ps *portals) fetchedBy(st *effects.Statement) map[string]*portal {
-	if !st.Fetches {
-		return nil
-	}
-	return ps.named
 }

@@ -27,8 +27,7 @@ func parsedText(st *session.Statement) []byte {
 // noteColumns follows a client's Parse. An EXECUTE is described for good as what it names at that time.
 func (s *Session) noteColumns(st *session.Statement) {
 	if stmts := st.Query.Statements; len(stmts) == 1 && stmts[0].Kind == effects.Execute {
-		e := s.send(s.r.named(wire.Describe, 'S', st.Alias), exchange.Support)
-		e.reads, e.st, e.name = exchange.FirstColumns, st, st.Alias
+		s.send(s.r.scratch.Named(wire.Describe, 'S', st.Alias), exchange.Support).wants(want{reads: exchange.FirstColumns, st: st, name: st.Alias})
 	}
 }
 
@@ -67,8 +66,8 @@ func (s *Session) mirrorToRun(name string, st *session.Statement) bool {
 		return true
 	}
 	b.statements[name].shape = st.Shape // until the description says otherwise
-	e := s.send(s.r.named(wire.Describe, 'S', name), exchange.Support)
-	if e.reads, e.st, e.name = exchange.StatementShape, st, name; st.Checked == s.class.db.Changes() {
+	e := s.send(s.r.scratch.Named(wire.Describe, 'S', name), exchange.Support)
+	if e.wants(want{reads: exchange.StatementShape, st: st, name: name}); st.Checked == s.class.db.Changes() {
 		return true
 	}
 	s.w.checking = st

@@ -31,7 +31,7 @@ func (s *Session) isClients() bool { return s.hub == nil && s.serves == nil && s
 func (r *Relay) findWaiters(q pool.FindWaiters) {
 	askedAt := r.now
 	r.world.LockWaits(q.Node, func(waits []control.LockWait) {
-		r.now = r.world.Now()
+		r.tick()
 		able := slices.DeleteFunc(slices.Clone(q.Backends), func(pb *pool.Backend) bool {
 			b := backendOf(pb)
 			return b.Progress >= askedAt || !slices.Contains(waits, control.LockWait{PID: b.id.PID, MostlyWaited: true}) || !b.mayMakeWay()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -17,15 +19,13 @@ import (
 // parked or the request has failed.
 func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
 	r, w := s.r, s.w
-	if w.lost.Cause() != nil {
-		s.raise(w.lost.Cause())
+	if !s.take(flow.RaiseWith(w.lost.Cause())) {
 		return false
 	}
 	if w.dead() {
 		w.plan.FailInPlace()
 	}
-	if s.doom.Cause() != nil {
-		s.fail(s.doom.Cause())
+	if !s.take(flow.GiveUpWith(s.doom.Cause())) {
 		return false
 	}
 	if q != nil && q != w.query {
@@ -35,19 +35,13 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.checkedBefore(stmts) || !s.judged(q, stmts) {
 		return false
 	}
-	if s.locks.Claim() != nil || s.yieldsToReplays(stmts) {
-		s.waitAtGate()
+	if !s.take(flow.If(s.locks.Claim() != nil || s.yieldsToReplays(stmts), flow.WaitAtGate)) {
 		return false
 	}
 	if len(stmts) > 0 && s.stoppedByCancel() {
 		return false
 	}
-	if s.backend == nil {
-		s.route()
-		return false
-	}
-	if s.hasOverlongName(stmts, bind) {
-		s.refuse(failure.Limit("the length of a setting's name in bytes", longestSettingName))
+	if !s.take(flow.If(s.backend == nil, flow.FindBackend)) || !s.take(flow.RefuseWith(limits.Names(stmts, bind))) {
 		return false
 	}
 	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
@@ -55,13 +49,13 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	s.noteReads(stmts, bind)
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(s.needing(), stmts))) || !s.take(s.checkRoom()) {
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(s.needing(), stmts))) || !s.take(s.backend.checkRoom()) {
 		return false
 	}
-	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.betweenRows() {
+	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.take(s.checkRows()) {
 		return false
 	}
-	if !s.keepsDefaults(stmts, bind) || !s.roomForSettings(stmts, bind) || !s.mayExpose(stmts, bind) {
+	if !s.keepsDefaults(stmts, bind) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.mayExpose(stmts, bind) {
 		return false
 	}
 	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold); !w.journal.Verifying() {
@@ -75,8 +69,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 			return false
 		}
 		if w.history.RanBefore() && w.snapshot && !w.plan.OnlyReads() {
-			s.fail(failure.NotReplayed(replay.SnapshotIsolation)) // the server's default has changed
-			return false
+			return s.take(flow.GiveUpWith(failure.NotReplayed(replay.SnapshotIsolation))) // the server's default has changed
 		}
 	} else if s.backend.reuse.Admit(s.needing(), &s.backend.checks.Checks, stmts, bind) {
 		s.runAheadOf(stmts, s.discardPlans)
@@ -95,21 +88,18 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 }
 
 // checkRoom waits for a backend that is not taking what it is sent, or that a cancel is on its way to.
-func (s *Session) checkRoom() step {
-	if b := s.backend; b.link.Buffered() > highWater || b.cancels > 0 {
-		return waitUntil(forRoom)
+func (b *Backend) checkRoom() flow.Step {
+	if b.link.Buffered() > highWater || b.cancels > 0 {
+		return flow.WaitUntil(flow.ForRoom)
 	}
-	return step{}
+	return flow.Step{}
 }
 
-// admitted reports whether the session may use the server now, and else parks it.
-func (s *Session) admitted(needsCatalog bool) bool {
+// checkGate has the session wait unless it may use the server now.
+func (s *Session) checkGate(needsCatalog bool) flow.Step {
 	r, w, db := s.r, s.w, s.class.db
-	if r.serving() && (w.started || w.history.Recovered() || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh)) {
-		return true
-	}
-	s.waitAtGate()
-	return false
+	open := r.serving() && (w.started || w.history.Recovered() || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh))
+	return flow.If(!open, flow.WaitAtGate)
 }
 
 func (s *Session) waitAtGate() {
@@ -121,25 +111,25 @@ func (s *Session) waitAtGate() {
 		s.timedOut()
 		return
 	}
-	r.gated = append(r.gated, s.park(forPrimary))
+	r.gated = append(r.gated, s.park(flow.ForPrimary))
 }
 
 // checkTerms holds statements to the terms on which the attempt was started, which a change of the catalog can break.
-func (s *Session) checkTerms(stmts []effects.Statement) step {
+func (s *Session) checkTerms(stmts []effects.Statement) flow.Step {
 	w := s.w
 	for i := range stmts {
 		switch st := &stmts[i]; {
 		case w.plan.Read() && !effects.ProvenRead(st):
-			return step{kind: restartAsWrite}
+			return flow.Step{Kind: flow.RestartAsWrite}
 		case w.sets.Borrower() != nil && !w.plan.Read() && !placing.StackableWrite(st): // what it has borrowed may no longer do
-			return step{kind: restartUnstacked}
+			return flow.Step{Kind: flow.RestartUnstacked}
 		case st.Kind != effects.Prepare && (w.history.Unmarked() && st.Flags&effects.Writes != 0 || (w.journal.Verifying() || w.history.SentWhole()) && st.Flags&effects.Outside != 0):
-			return giveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read
+			return flow.GiveUpWith(failure.EffectUnknown) // the live catalog shows that the first run was no mere read
 		case (st.Flags&placing.Pinning != 0 && st.Flags&effects.Unparsed == 0 || s.hub != nil) && !s.mayPin():
-			return waitUntil(forPin)
+			return flow.WaitUntil(flow.ForPin)
 		}
 	}
-	return step{}
+	return flow.Step{}
 }
 
 // cannotBeUndone reports whether statements may commit or act outside the transaction, so that no row may be half passed on meanwhile.
@@ -150,4 +140,12 @@ func (s *Session) cannotBeUndone(stmts []effects.Statement) bool {
 		}
 	}
 	return false
+}
+
+// checkSettingsLimit refuses statements that could take the session past its limit.
+func (s *Session) checkSettingsLimit(stmts []effects.Statement, bind []byte) flow.Step {
+	return flow.RefuseWith(limits.Settings(s.r.cfg.MaxSettings, &s.settings, &s.w.delta, stmts, func(set effects.Setting) string {
+		name, _ := s.outline().SettingName(set, bind)
+		return name
+	}))
 }

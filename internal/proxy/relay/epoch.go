@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/ruling"
 )
 
@@ -27,15 +28,15 @@ func (r *Relay) changeOver() {
 		}
 		s.w.avoid.NewEpoch()
 		switch s.w.wait {
-		case forSafe: // its held replies can no longer be proven
+		case flow.ForSafe: // its held replies can no longer be proven
 			if b := s.w.released; b != nil && !s.w.replica {
 				s.interrupted(b, nil)
 			} else {
 				s.rerun()
 			}
-		case forBackend, forFresh:
+		case flow.ForBackend, flow.ForFresh:
 			s.wake()
-		case forVerdict:
+		case flow.ForVerdict:
 			if !ruling.NeedsVerdict(&s.w.commit, &s.w.basis) && !s.kept.Heir().Waits() {
 				s.decide(nil)
 			}
@@ -43,7 +44,7 @@ func (r *Relay) changeOver() {
 	}
 	r.claimCarried()
 	for _, s := range r.active {
-		if (s.w.wait == forPrimary || s.w.wait == forVerdict) && !r.holding(s.class.db) {
+		if (s.w.wait == flow.ForPrimary || s.w.wait == flow.ForVerdict) && !r.holding(s.class.db) {
 			r.sched.Expect(s.class.Class) // the server has little else to do while its epoch opens
 			s.class.db.Expect()
 		}

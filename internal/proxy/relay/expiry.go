@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -75,7 +76,7 @@ func (s *Session) outlastsBlock() bool {
 		return limit > 0 && now-since >= limit && !w.delta.Settled(name)
 	}
 	switch {
-	case !w.HasBlock() || w.wait != forInput && w.wait != forReplies || w.commit.Ending() || !w.commit.Covered():
+	case !w.HasBlock() || w.wait != flow.ForInput && w.wait != flow.ForReplies || w.commit.Ending() || !w.commit.Covered():
 	case !w.started && !s.request.UnderWay() && passed(control.IdleInBlockTimeout, s.kept.IdleFrom(w.since)),
 		w.reprieve.until != 0 && now >= w.reprieve.until && !s.request.UnderWay() && s.readyAt == w.reprieve.readyAt:
 		s.end(errIdleInBlock)

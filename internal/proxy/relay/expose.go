@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exposure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -52,7 +53,7 @@ func (s *Session) mayExposeCommit() bool {
 	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.Analyzer().Builtin():
 		return true
 	case w.flags&effects.Schema != 0 && w.schema.BesideWrites():
-		if w.flags |= effects.Exposes | effects.Deferred; w.doubts.MadeDeferrable() {
+		if w.mayHaveDone(effects.Exposes | effects.Deferred); w.doubts.MadeDeferrable() {
 			kind.Skips = control.Unseen
 		}
 	case !w.tenure.MayHoldCursor() || w.flags&effects.Writes == 0:
@@ -67,11 +68,10 @@ func (s *Session) awaitsExposure(kind control.Exposure) bool {
 	e, isNew := s.w.exposures.Need(exposed{s, s.backend}, kind)
 	if isNew {
 		open := &openExposure{Request: e}
-		r.serial++
 		kind, r.exposures = e.Kind(), append(r.exposures, open)
-		kind.Backend, kind.Serial = s.backend.id, r.serial
+		kind.Backend, kind.Serial = s.backend.id, r.tokens.Serial()
 		e.Sent(r.world.Expose(kind, func() {
-			r.now = r.world.Now()
+			r.tick()
 			e.Grant()
 			open.waiting.wake()
 		}))
@@ -80,7 +80,7 @@ func (s *Session) awaitsExposure(kind control.Exposure) bool {
 		return false
 	}
 	s.timing().BeginWait()
-	waiting := s.park(forPrimary)
+	waiting := s.park(flow.ForPrimary)
 	for _, open := range r.exposures {
 		if open.Request == e {
 			open.waiting = waiting

@@ -3,57 +3,31 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/portals"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
-var (
-	noParameters         = []byte{0, 0}
-	describeNoParameters = []byte{wire.ParameterDescription, 0, 0, 0, 6, 0, 0}
-)
-
-// runsLocally reports whether the proxy can prepare, bind and describe a
-// statement by itself: it has no rows, and its Execute is the proxy's to run.
-func runsLocally(st *session.Statement, q *effects.Query) bool {
-	if !bytes.Equal(st.Types, noParameters) || len(q.Statements) > 1 {
-		return false
-	}
-	return len(q.Statements) == 0 || effects.OpensBlock(&q.Statements[0]) || endsBlock(&q.Statements[0])
-}
-
 // locally reports whether a message about st can be answered here and now.
 // Behind other messages it is cheaper to let the backend answer.
-func (s *Session) locally(st *session.Statement, q *effects.Query) bool {
-	if len(q.Statements) == 1 && (s.w.lost.Admits(&s.w.Client, q.Statements[0].Kind) || s.w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, noParameters) {
+func (w *work) locally(st *session.Statement, q *effects.Query) bool {
+	if len(q.Statements) == 1 && (w.lost.Admits(&w.Client, q.Statements[0].Kind) || w.deallocatesAlone(q.Statements[0].Kind)) && bytes.Equal(st.Types, frontend.NoParameters) {
 		return true
 	}
-	return s.w.flight.Pending() == 0 && runsLocally(st, q) &&
-		(s.w.Status() != wire.Failed || len(q.Statements) == 0 || endsBlock(&q.Statements[0]))
-}
-
-func reserved(name []byte) bool { return bytes.HasPrefix(name, []byte(session.ReservedPrefix)) }
-
-// wellFormed refuses a message that is cut short or names something of the proxy's.
-func (s *Session) wellFormed(body *wire.Reader, name []byte) bool {
-	switch {
-	case body.Short:
-		s.refuse(failure.Malformed(body))
-	case reserved(name):
-		s.refuse(failure.Reserved(string(name)))
-	default:
-		return true
-	}
-	return false
+	return w.flight.Pending() == 0 && frontend.RunsLocally(st, q) &&
+		(w.Status() != wire.Failed || len(q.Statements) == 0 || block.Ends(&q.Statements[0]))
 }
 
 func (s *Session) parse(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	name, text := body.String(), body.String()
 	taken := len(name) > 0 && s.statements.Get(name) != nil
-	if !s.wellFormed(&body, name) || len(name) > 0 && !taken && !s.mayDefine() {
+	if !s.take(frontend.Check(&body, name)) || len(name) > 0 && !taken && !s.mayDefine() {
 		return
 	}
 	if w.journal.Dropped() && s.statements.Logged() > highWater {
@@ -70,9 +44,10 @@ func (s *Session) parse(msg []byte) {
 	}
 	s.notePrepared(q, text, len(msg))
 	draft := session.Statement{Text: text, Types: body.Rest}
-	local := s.locally(&draft, q)
+	local := w.locally(&draft, q)
 	if !local && !w.started && s.mayParseLater(len(msg), q) {
-		local, w.routing = true, routing{}
+		local = true
+		w.forgetRoute()
 	}
 	if !local && len(name) == 0 && w.dead() {
 		s.statements.Put("", nil)
@@ -142,22 +117,15 @@ func (s *Session) lookup(name []byte) (*session.Statement, *effects.Query) {
 		return nil, nil
 	}
 	if st.SQL {
-		q = bodyOf(q)
+		q = frontend.BodyOf(q)
 	}
 	return st, q
-}
-
-// bodyOf returns the effects of running what a PREPARE command prepared.
-func bodyOf(q *effects.Query) *effects.Query {
-	body := q.Statements[0]
-	body.Kind, body.Name = effects.Plain, ""
-	return &effects.Query{Confirmed: true, Shape: q.Shape, ShapeID: q.ShapeID, Statements: []effects.Statement{body}}
 }
 
 func (s *Session) bind(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	portalName, name := body.String(), body.String()
-	if !s.wellFormed(&body, portalName) {
+	if !s.take(frontend.Check(&body, portalName)) {
 		return
 	}
 	st, q := s.lookup(name)
@@ -165,12 +133,12 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	values := exchange.Parameters(msg)
-	local := s.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
+	local := w.locally(st, q) && (len(portalName) == 0 || w.inLostBlock()) && values.Uint16() == 0 && !values.Short
 	if local && len(q.Statements) == 0 && w.lost.FailedOnServer(&w.Client) {
 		s.refuse(failure.FailedBlock)
 		return
 	}
-	bound := portal{st: st, query: q, local: local}
+	bound := portal{Statement: st, Query: q, Local: local}
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
@@ -180,16 +148,16 @@ func (s *Session) bind(msg []byte) {
 		w.executing = st
 		alias, ok := s.present(name, st, q, msg)
 		if ok {
-			bound.plan, ok = s.planBound(st, q.Statements, msg)
+			bound.Plan, ok = s.planBound(st, q.Statements, msg)
 		}
 		if !ok || !s.lendNeeds(q.Statements, msg) {
 			return
 		}
-		if text := s.textToBind(s.guardedBind(bound.plan.Rewritten(), q.Statements), st, q.Statements); text != nil {
+		if text := s.textToBind(s.guardedBind(bound.Plan.Rewritten(), q.Statements), st, q.Statements); text != nil {
 			s.prepareKept(text, st, q.Statements)
 			alias = keptStatement
 		}
-		bound.values = s.noteBound(st, q.Statements, msg)
+		bound.Values = s.noteBound(st, q.Statements, msg)
 		if w.tenure.NeedsSightToBind(q.Statements, len(portalName) > 0, w.unread()[len(msg):]) {
 			s.askFacts(w.tenure.TakeSight(&q.Statements[0], s.asAttempt()), 0)
 		}
@@ -200,19 +168,18 @@ func (s *Session) bind(msg []byte) {
 		if len(name) == 0 && alias != keptStatement {
 			s.forward(msg)
 		} else {
-			m := wire.AppendString(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Bind), portalName), alias)
-			s.r.scratch = wire.EndBefore(m, len(body.Rest))
-			if e := s.sendAround(s.r.scratch, body.Rest, nil, exchange.Client); alias == "" {
-				e.name = string(name)
+			head := s.r.scratch.BindHead(portalName, alias, len(body.Rest))
+			if e := s.sendAround(head, body.Rest, nil, exchange.Client); alias == "" {
+				e.wants(want{name: string(name)})
 			}
 		}
 	}
 	w.Consume(len(msg))
-	bound.replayed = w.journal.Verifying()
-	if len(q.Statements) == 1 && readsItsBind(&q.Statements[0]) {
-		bound.bind = msg
+	bound.Replayed = w.journal.Verifying()
+	if len(q.Statements) == 1 && portals.ReadsItsBind(&q.Statements[0]) {
+		bound.Bind = msg
 	}
-	w.portals.put(portalName, bound)
+	w.portals.Put(portalName, bound)
 }
 
 func parameters(bind []byte) wire.Reader { return exchange.Parameters(bind) }
@@ -220,17 +187,17 @@ func parameters(bind []byte) wire.Reader { return exchange.Parameters(bind) }
 func (s *Session) describe(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	kind, name := body.Byte(), body.String()
-	if !s.wellFormed(&body, name) || s.cursors.Any() && s.describeCursor(msg, kind, name) {
+	if !s.take(frontend.Check(&body, name)) || s.cursors.Any() && s.describeCursor(msg, kind, name) {
 		return
 	}
 	if kind == 'S' {
 		s.describeStatement(msg, name)
-	} else if p := w.portals.get(name); p != nil && p.local {
+	} else if p := w.portals.Get(name); p != nil && p.Local {
 		if s.caughtUp() {
 			w.Consume(len(msg))
 			s.answer(wire.NoData)
 		}
-	} else if (p == nil || p.delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
+	} else if (p == nil || p.Delegated == nil || s.bindAgain(p)) && s.enter(nil, nil, nil) {
 		w.Consume(len(msg))
 		s.send(msg, exchange.Client)
 	}
@@ -242,24 +209,23 @@ func (s *Session) describeStatement(msg, name []byte) {
 	if st == nil {
 		return
 	}
-	if s.notePrepared(q, st.Written(), len(msg)); s.locally(st, q) {
+	if s.notePrepared(q, st.Written(), len(msg)); w.locally(st, q) {
 		w.Consume(len(msg))
-		w.out.Add(describeNoParameters)
+		w.out.Add(frontend.DescribeNoParameters)
 		s.answer(wire.NoData)
-	} else if w.lost.FailedOnServer(&w.Client) && (st.HasNoRows() || runsLocally(st, q)) { // a backend that lacks it could not prepare it now
+	} else if w.lost.FailedOnServer(&w.Client) && (st.HasNoRows() || frontend.RunsLocally(st, q)) { // a backend that lacks it could not prepare it now
 		if s.caughtUp() {
 			w.Consume(len(msg))
-			w.out.Add(wire.End(append(wire.Begin(nil, wire.ParameterDescription), st.Types...), 0))
+			w.out.Add(frontend.AppendParameterDescription(nil, st))
 			s.answer(wire.NoData)
 		}
 	} else if alias, ok := s.present(name, st, q, notYetBound); ok {
 		w.Consume(len(msg))
-		if e := s.send(s.r.named(wire.Describe, 'S', alias), exchange.Client); st.Columns != nil {
-			e.reads, e.st, e.name = exchange.FirstColumns, st, alias
+		if e := s.send(s.r.scratch.Named(wire.Describe, 'S', alias), exchange.Client); st.Columns != nil {
+			e.wants(want{reads: exchange.FirstColumns, st: st, name: alias})
 		}
 		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
-			e := s.send(s.r.named(wire.Describe, 'S', ""), exchange.Support)
-			e.reads, e.st = exchange.StatementShape, st
+			s.send(s.r.scratch.Named(wire.Describe, 'S', ""), exchange.Support).wants(want{reads: exchange.StatementShape, st: st})
 		}
 	}
 }
@@ -268,65 +234,64 @@ func (s *Session) execute(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	name := body.String()
 	limit := body.Int32()
-	if !s.wellFormed(&body, name) {
+	if !s.take(frontend.Check(&body, name)) {
 		return
 	}
 	var stmts []effects.Statement
 	var bound portal
-	if p := w.portals.get(name); p != nil {
-		stmts, bound = p.query.Statements, *p
-		if len(stmts) == 0 && p.local {
+	if p := w.portals.Get(name); p != nil {
+		stmts, bound = p.Query.Statements, *p
+		if len(stmts) == 0 && p.Local {
 			if s.caughtUp() {
 				w.Consume(len(msg))
 				s.answer(wire.EmptyQueryResponse)
 			}
 			return
 		}
-		if p.delegated != nil && w.lost.Cause() == nil {
+		if p.Delegated != nil && w.lost.Cause() == nil {
 			s.executeAgain(msg)
 			return
 		}
-		if p.done {
+		if p.Done() {
 			s.refuse(failure.PortalDone(name))
 			return
 		}
-		w.executing = p.st
+		w.executing = p.Statement
 		w.history.Executes(provenReads(stmts)) // a command does not come by noteDependency
-		if handled, done := s.cursorCommand(p.query, stmts, false, p, limit); handled {
+		if handled, done := s.cursorCommand(p.Query, stmts, false, p, limit); handled {
 			if done {
 				w.Consume(len(msg))
 			}
 			return
 		}
-		if handled, done := s.command(p.query, stmts, false); handled {
+		if handled, done := s.command(p.Query, stmts, false); handled {
 			if done {
 				w.Consume(len(msg))
-				p.done = !endsBlock(&stmts[0]) // which a replay runs again, without a new Bind
+				p.RunCommand(block.Ends(&stmts[0])) // which a replay runs again, without a new Bind
 			}
 			return
 		}
 	} else if s.executeCursor(msg, name, limit) {
 		return
 	}
-	lock := s.lockStepOf(stmts, bound.bind)
-	if lock != nil && lock.IsLockStatement() && bound.sent {
+	lock := s.lockStepOf(stmts, bound.Bind)
+	if lock != nil && lock.IsLockStatement() && bound.Sent() {
 		lock = nil // the first Execute has made its calls
 	}
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.plan) {
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.Plan) {
 		return
 	}
 	w.Consume(len(msg))
 	s.putBackBefore(stmts, false)
-	s.noteRun(stmts, bound.bind)
-	e := s.send(msg, exchange.Client)
-	e.fx, e.name, e.values, e.lock = stmts, string(name), bound.values, lock
+	s.noteRun(stmts, bound.Bind)
+	s.send(msg, exchange.Client).wants(want{fx: stmts, name: string(name), values: bound.Values, lock: lock})
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
-	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.sent && !bound.st.SQL {
-		s.copyNotification(&stmts[0], bound.st.Written(), bound.bind, bound.st.ParameterTypes(), bound.st.Parsed.Lexing)
+	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.Sent() && !bound.Statement.SQL {
+		s.copyNotification(&stmts[0], bound.Statement.Written(), bound.Bind, bound.Statement.ParameterTypes(), bound.Statement.Parsed.Lexing)
 	}
 	s.followIntrospection(stmts)
 	if len(stmts) == 0 {
@@ -346,7 +311,7 @@ func (s *Session) execute(msg []byte) {
 func (s *Session) closeObject(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	kind, name := body.Byte(), body.String()
-	if !s.wellFormed(&body, name) {
+	if !s.take(frontend.Check(&body, name)) {
 		return
 	}
 	if kind != 'S' && kind != 'P' {
@@ -366,12 +331,12 @@ func (s *Session) closeObject(msg []byte) {
 	case remote && kind == 'P':
 		s.send(msg, exchange.Client)
 	case remote:
-		s.sendClose('S', noStatement, exchange.Client)
+		s.sendClose('S', exchange.NoStatement, exchange.Client)
 	}
 	if kind == 'S' {
 		s.statements.Put(string(name), nil)
 	} else {
-		w.portals.remove(name)
+		w.portals.Remove(name)
 		s.cursors.Close(string(name))
 		w.tenure.PortalOver(string(name))
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/shared/probe"
@@ -16,7 +17,7 @@ func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	if s.class.db.Analyzer().Builtin() {
 		f &^= probe.SettingsHash | probe.SequenceState // its defaults are fixed, and it keeps no reservations
 	} else if f&probe.SettingsHash != 0 {
-		f = f&^probe.SettingsHash | s.carrying().FactsForHash(s.w.history.Recovered() || s.w.flags&lasting != 0)
+		f = f&^probe.SettingsHash | s.carrying().FactsForHash(s.w.history.Recovered() || s.w.flags&commit.Lasting != 0)
 	}
 	var e *expect
 	switch {
@@ -29,9 +30,9 @@ func (s *Session) askFacts(f probe.Facts, sequence uint32) {
 	default:
 		e = s.run(tenure.Asking(f), exchange.Support)
 	}
-	if e.reads, e.facts, e.oid = exchange.TransactionFacts, f, sequence; f&probe.Invalidated != 0 {
+	if e.wants(want{reads: exchange.TransactionFacts, facts: f, oid: sequence}); f&probe.Invalidated != 0 {
 		s.backend.checks.Send(false)
-		e.reads = exchange.SchemaChecked
+		e.readAs(exchange.SchemaChecked)
 	}
 }
 
@@ -63,10 +64,9 @@ func (s *Session) gotFacts(e expect, row *wire.Reader) {
 
 // owedIsolation returns that fact once, if openBlock has left it to be asked.
 func (w *work) owedIsolation() probe.Facts {
-	if !w.own.has(owesIsolation) {
+	if !w.own.Settle(exchange.OwesIsolation) {
 		return 0
 	}
-	w.own &^= owesIsolation
 	return probe.Isolation
 }
 
@@ -75,6 +75,6 @@ func (s *Session) asAttempt() tenure.Attempt {
 	w := s.w
 	return tenure.Attempt{
 		Reader: (*statementReader)(s), Flags: w.flags, Changes: w.delta.Len(), Seen: s.r.surelySeen(), Barred: w.basis.Bar(w.asRun()) != "",
-		InOpenBlock: w.HasBlock() && w.Status() != wire.Failed, SnapshotTaken: w.snapshotTaken, HeardSettings: w.own.has(heardSettings), FirstRun: !w.history.Recovered() && !w.stale && !w.avoid.Distrusted(),
+		InOpenBlock: w.HasBlock() && w.Status() != wire.Failed, SnapshotTaken: w.snapshotTaken, HeardSettings: w.own.Has(exchange.HeardSettings), FirstRun: !w.history.Recovered() && !w.stale && !w.avoid.Distrusted(),
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/replay"
 )
 
@@ -20,10 +19,10 @@ func (w *simulation) keepLog() *bytes.Buffer {
 	return &log
 }
 
-func wantOneFailure(t *testing.T, w *simulation, log *bytes.Buffer, f oversight.Failure) {
+func wantOneFailure(t *testing.T, w *simulation, log *bytes.Buffer, f failure.Kind) {
 	t.Helper()
 	c := w.relay.Snapshot().Counters
-	if !maps.Equal(c.Failures, map[oversight.Failure]uint64{f: 1}) || !maps.Equal(c.Errors, map[string]uint64{f.Code: 1}) {
+	if !maps.Equal(c.Failures, map[failure.Kind]uint64{f: 1}) || !maps.Equal(c.Errors, map[string]uint64{f.Code: 1}) {
 		t.Errorf("failures are %v, and errors %v", c.Failures, c.Errors)
 	}
 	if lines := log.String(); strings.Count(lines, "sqlstate=") != 1 || !strings.Contains(lines, "sqlstate="+f.Code+" cause="+string(f.Cause)) {
@@ -42,7 +41,7 @@ func TestALostBlockIsReportedOnce(t *testing.T) {
 	for _, text := range []string{insertRow, insertRow, "commit"} {
 		w.want(text, c.query(text), failure.CodeSerialization)
 	}
-	wantOneFailure(t, w, log, oversight.Failure{Code: failure.CodeSerialization, Cause: replay.SnapshotIsolation})
+	wantOneFailure(t, w, log, failure.Kind{Code: failure.CodeSerialization, Cause: replay.SnapshotIsolation})
 }
 
 func TestALostSessionIsReportedOnce(t *testing.T) {
@@ -53,7 +52,7 @@ func TestALostSessionIsReportedOnce(t *testing.T) {
 	w.crash()
 	w.promote()
 	c.answer()
-	wantOneFailure(t, w, log, oversight.Failure{Code: failure.CodeSessionLost, Cause: replay.Listener})
+	wantOneFailure(t, w, log, failure.Kind{Code: failure.CodeSessionLost, Cause: replay.Listener})
 }
 
 func TestPreparingAReadIsNoRead(t *testing.T) {

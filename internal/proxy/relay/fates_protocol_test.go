@@ -1,9 +1,11 @@
 package relay
 
 var protocolFates = []fated{
-	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; portals: unnamed;
+	{byItsParts, "Session: largeRead", ""},
+	{safelyLost, "LargeRead: shape", "it chooses between servers that are both right"},
+	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; Set: unnamed;
 		txn: placement awaited; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
-		introspection lending restoration before ending marks displacement; txn: respite; ending: triggers holdings`, ""},
+		introspection lending restoration before ending marks displacement; txn: respite; ending: naming epilogue triggers holdings`, ""},
 	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
 	{summedUp, "Session: statements sequences", "State untold"},
 	{summedUp, "Session: class", "Login"},
@@ -16,7 +18,7 @@ var protocolFates = []fated{
 	{derived, "Session: r kept serial closed backend; work: index wait pumping since reserved", "they are the process's own"},
 	{safelyLost, "Session: hub serves retakes", "only the proxy's own sessions have them, and those are not kept"},
 	{safelyLost, "Session: seqHome privateBackend hiddenOn pinnedAt codeRuns", "they speak of backends that are gone"},
-	{safelyLost, "Session: largeShape promptChecks migrating", "they choose among ways that are all right"},
+	{safelyLost, "Session: promptChecks migrating", "they choose among ways that are all right"},
 	{keptAsIs, "work: blockAt; Loss: untold failedBefore; Place: skip; Client: status open inherited savepoint", ""},
 	{summedUp, "Loss: cause", "lost"},
 	{byItsParts, "work: reprieve", ""},
@@ -25,7 +27,7 @@ var protocolFates = []fated{
 	{summedUp, "work: params; txn: initial", "standing parameters"},
 	{summedUp, "Place: pos; Begin: Statement Effects; Script: active stopped msg next total; Unanswered: pos status block savepoint offered; ending: closedBy atCommit", "start live"},
 	{derived, "Script: malformed query analyzer spans sets counted characters", "the Query is read again"},
-	{summedUp, "portals: named; portal: st query bind done local fetched sent replayed delegated values plan; txn: basis", "restarts"},
+	{summedUp, "Set: named; Portal: Statement Query Bind done Local fetched sent Replayed Delegated Values Plan; txn: basis", "restarts"},
 	{safelyLost, "Loss: onlyRead; Client: amended", "they only spare a client the error of a lost transaction"},
 	{summedUp, "attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "txn: forgotDraws", "forgotDraws"},
@@ -33,10 +35,10 @@ var protocolFates = []fated{
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
-	{safelyLost, `work: sawRow; pipeline: completed; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
+	{safelyLost, `work: sawRow; Pipeline: completed; Naming: owed named; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
 		passed cutShort backendBlock backendStatus own query executed snapshotTaken
-		toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal epilogue noticed retries rollbacks resync paramsFixed ownedSequences; triggers:
-		defersQueryText`, "they steer a run that is over"},
+		toRevise rewritten shift; Flight: pending open implicit drain copying; ending: refusal paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
+		Triggers: queryText fired noticed`, "they steer a run that is over"},
 	{summedUp, "ending: discarded", "State"},
-	{summedUp, "triggers: defersNotices", "replied"},
+	{summedUp, "Triggers: notices", "replied"},
 }

@@ -26,7 +26,7 @@ func (a agents) Dropped()                         { a.r.frontier.Disconnected() 
 func (a agents) Confirmed()                       { a.r.releaseConfirmed() }
 
 func (a agents) Arrived() time.Duration {
-	a.r.now = a.r.world.Now()
+	a.r.tick()
 	return a.r.now
 }
 

@@ -24,6 +24,7 @@ func declared(t *testing.T) map[string]fate {
 	for _, group := range fates {
 		for part := range strings.SplitSeq(group.fields, ";") {
 			owner, names, _ := strings.Cut(strings.TrimSpace(part), ":")
+			owner, _, _ = strings.Cut(owner, "[")
 			for name := range strings.FieldsSeq(names) {
 				if _, twice := all[owner+"."+name]; twice {
 					t.Errorf("%s.%s is declared twice", owner, name)
@@ -78,7 +79,7 @@ func TestEveryFieldOfASessionHasAFate(t *testing.T) {
 	var walk func(reflect.Type)
 	walk = func(owner reflect.Type) {
 		for i := range owner.NumField() {
-			name, part := owner.Name()+"."+owner.Field(i).Name, owner.Field(i).Type
+			name, part := strings.Split(owner.Name(), "[")[0]+"."+owner.Field(i).Name, owner.Field(i).Type
 			if met[name] {
 				continue
 			}

@@ -3,6 +3,7 @@ package relay
 import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
@@ -10,10 +11,10 @@ import (
 )
 
 // checkFit says whether statements may run on the session's backend.
-func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
+func (s *Session) checkFit(stmts []effects.Statement, bind []byte) flow.Step {
 	w := s.w
 	if w.Status() == wire.Failed {
-		return step{}
+		return flow.Step{}
 	}
 	b, r := s.backend, s.needing()
 	if v := b.reuse.CheckTempBuffers(r, &b.settings, stmts); v.Do != reuse.Proceed {
@@ -22,28 +23,28 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) step {
 	if v := b.reuse.CheckTemporarySchema(r, stmts); v.Do != reuse.Proceed {
 		return stepOf(v)
 	}
-	if next := s.checkText(stmts); next.kind != proceed {
+	if next := s.checkText(stmts); next.Kind != flow.Proceed {
 		return next
 	}
-	if next := s.checkShadowed(stmts); next.kind != proceed {
+	if next := s.checkShadowed(stmts); next.Kind != flow.Proceed {
 		return next
 	}
 	if v := s.checkNames(stmts, bind); v.Do != reuse.Proceed {
 		return stepOf(v)
 	}
 	if !w.started && w.needs.Picky() && s.backend.Fit(s) == reuse.Replace {
-		return restartWith(reuse.Needs{})
+		return flow.RestartWith(reuse.Needs{})
 	}
 	return stepOf(b.reuse.CheckModules(r, stmts, bind))
 }
 
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
-func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step {
+func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) flow.Step {
 	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.isStacked())
 	if lists != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) {
 			for _, list := range lists {
-				s.run(reuse.RightsQuestion(s.class.db.Analyzer()), role, list).reads = exchange.SchemaClosed
+				s.run(reuse.RightsQuestion(s.class.db.Analyzer()), role, list).readAs(exchange.SchemaClosed)
 			}
 		})
 	}
@@ -51,24 +52,24 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) step
 }
 
 // stepOf returns the step that carries a verdict out.
-func stepOf(v reuse.Verdict) step {
+func stepOf(v reuse.Verdict) flow.Step {
 	switch v.Do {
 	case reuse.Restart:
-		return restartWith(v.Needs)
+		return flow.RestartWith(v.Needs)
 	case reuse.RunOnPrimary:
-		return step{kind: restartAsWrite}
+		return flow.Step{Kind: flow.RestartAsWrite}
 	case reuse.RunAlone:
-		return step{kind: restartUnstacked}
+		return flow.Step{Kind: flow.RestartUnstacked}
 	case reuse.Reject:
-		return refuseWith(v.Err)
+		return flow.RefuseWith(v.Err)
 	case reuse.GiveUp:
-		return giveUpWith(v.Err)
+		return flow.GiveUpWith(v.Err)
 	case reuse.AwaitReplies:
-		return waitUntil(forReplies)
+		return flow.WaitUntil(flow.ForReplies)
 	case reuse.AwaitPin:
-		return waitUntil(forPin)
+		return flow.WaitUntil(flow.ForPin)
 	}
-	return step{}
+	return flow.Step{}
 }
 
 // require adds to the needs of the transaction's later attempts.

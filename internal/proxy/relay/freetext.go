@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/outline"
@@ -68,9 +69,7 @@ func (s *Session) hasItsSeed() bool {
 func (s *Session) gotWatched(answer exchange.Reading, row *wire.Reader) {
 	switch w := s.w; w.holdings.text.watch.Read(s.customs(), &s.backend.baseline, answer, row) {
 	case seed.Reseeded:
-		if w.epilogue == sent {
-			w.epilogue = notSent
-		}
+		w.epilogue.Outdate()
 	case seed.Spoilt:
 		s.doom.Seal(textwatch.ErrSpoilt)
 	}
@@ -143,7 +142,7 @@ func (s *Session) watchStatements(stmts ...effects.Statement) {
 func (s *Session) askWhatTextHolds() {
 	t := &s.w.holdings.text
 	if t.unasked && s.class.db.Analyzer().ListsLocks() {
-		s.run(sqlHoldingsSoFar, exchange.Support).reads = exchange.HoldingsOfText
+		s.run(sqlHoldingsSoFar, exchange.Support).readAs(exchange.HoldingsOfText)
 	}
 	t.unasked = false
 }
@@ -155,7 +154,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 		b.reuse.GotHoldings(*row)
 	}
 	found, listens, prepared := leftover.In(row), isTrue(row.Value()), parseStatements(row.Value())
-	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || reserved([]byte(name)) })
+	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || frontend.Reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
 		b.reuse.FoundTemporary()
 	}

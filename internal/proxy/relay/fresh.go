@@ -52,7 +52,7 @@ func (b *Backend) sendProbe() bool {
 	next, may := b.probes.Next(&b.r.frontier, b.id.Node, b.class.probePause, b.r.now)
 	if may {
 		// Like the messages of a client that has left, these can fail without harm to what follows their Sync.
-		e := expect{role: exchange.Client, reads: exchange.ReplicaPosition, oid: next.Number}
+		e := expect{role: exchange.Client, want: want{reads: exchange.ReplicaPosition, oid: next.Number}}
 		if next.Prepare != nil {
 			b.sendAlone(next.Prepare, e)
 		}

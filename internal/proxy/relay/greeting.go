@@ -30,9 +30,9 @@ func (s *Session) greet() {
 	}
 	key := s.startup.Hash()
 	if s.hub != nil && s.hub.Greeted() != nil {
-		w.params = s.hub.Greeted() // the fleet is waiting
+		w.oweParameters(s.hub.Greeted()) // the fleet is waiting
 	} else if known := c.logins.Greeting(key, r.now); w.params == nil && known != nil && !s.needsRights() {
-		w.params = known
+		w.oweParameters(known)
 	} else if w.params != nil {
 		c.logins.Greeted(key, w.params, r.now)
 	}
@@ -52,7 +52,7 @@ func (s *Session) greet() {
 		s.release()
 	}
 	s.endJournal()
-	s.told, s.greeted, w.params = w.params, w.params, nil
+	s.greeted = s.tellParameters()
 	w.clock.EndWait()
 	w.clock.Answered()
 	s.client.Announce(login.AppendReady(make([]byte, 0, 512), s.told, s.key))

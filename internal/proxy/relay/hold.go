@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/route"
 )
@@ -43,7 +45,7 @@ func (s *Session) mayAnswer() bool {
 
 // awaitProof stops a session that has had all its replies until they are proven.
 func (s *Session) awaitProof() {
-	s.park(forSafe)
+	s.park(flow.ForSafe)
 	s.askProof()
 }
 
@@ -97,7 +99,7 @@ func (s *Session) releaseProven() {
 	} else {
 		s.seen.SawPrimary(&s.r.frontier) // it may not have been flushed when it came
 	}
-	if s.weighCommit(); w.released != nil {
+	if commit.Weigh(&w.commit, &w.out); w.released != nil {
 		s.conclude()
 		return
 	}
@@ -107,7 +109,7 @@ func (s *Session) releaseProven() {
 	if w.flight.Pending() == 0 || s.client.Buffered() <= highWater {
 		b.resume()
 	}
-	if w.wait == forSafe {
+	if w.wait == flow.ForSafe {
 		s.wake()
 	}
 }

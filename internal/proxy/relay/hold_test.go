@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -284,7 +285,9 @@ func TestAHeldReplyIsReleasedHoweverFarTheQuorumLags(t *testing.T) {
 			c.query(tellByRow)
 			began := w.now
 			c.s.Receive(encode(&pgproto3.Query{String: text}))
-			w.lagBy(lag, func() bool { return !c.s.request.UnderWay() && c.s.w == nil || c.s.w != nil && c.s.w.wait == forInput })
+			w.lagBy(lag, func() bool {
+				return !c.s.request.UnderWay() && c.s.w == nil || c.s.w != nil && c.s.w.wait == flow.ForInput
+			})
 			w.want(text, c.answer(), "")
 			w.want("it took at most twice the lag for each wait", w.now-began < 5*lag, true)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -52,7 +53,7 @@ func newTreadmill(t testing.TB, sessions int, request []byte) *treadmill {
 	m.replies = [256][]byte{
 		wire.Query: wire.AppendReady(done, wire.Idle), wire.Sync: wire.AppendReady(nil, wire.Idle), wire.Execute: done[:len(done):len(done)],
 		wire.Parse: wire.Begin(nil, wire.ParseComplete), wire.Bind: wire.Begin(nil, wire.BindComplete),
-		wire.Close: wire.Begin(nil, wire.CloseComplete), wire.Describe: append(describeNoParameters[:7:7], wire.Begin(nil, wire.NoData)...),
+		wire.Close: wire.Begin(nil, wire.CloseComplete), wire.Describe: append(frontend.DescribeNoParameters[:7:7], wire.Begin(nil, wire.NoData)...),
 	}
 	m.answer = m.relay.frontier.Latest
 	m.round()

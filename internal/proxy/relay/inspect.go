@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/oversight"
 )
 
@@ -10,16 +11,16 @@ func (r *Relay) CountAgentCall() { r.counters.AgentCalls++ }
 
 var (
 	waitNames = [...]string{
-		running: "active", forInput: "idle in transaction", forReplies: "active", forRoom: "active",
-		forPrimary: "waiting for a primary", forFresh: "waiting for a replica", forBackend: "waiting for a backend",
-		forPin: "waiting for a backend", forSafe: "waiting for the quorum", forVerdict: "recovering", forTask: "active", forParser: "active",
-		forHub: "waiting for a backend", forNews: "active", forDelegate: "active",
+		flow.Running: "active", flow.ForInput: "idle in transaction", flow.ForReplies: "active", flow.ForRoom: "active",
+		flow.ForPrimary: "waiting for a primary", flow.ForFresh: "waiting for a replica", flow.ForBackend: "waiting for a backend",
+		flow.ForPin: "waiting for a backend", flow.ForSafe: "waiting for the quorum", flow.ForVerdict: "recovering", flow.ForTask: "active", flow.ForParser: "active",
+		flow.ForHub: "waiting for a backend", flow.ForNews: "active", flow.ForDelegate: "active",
 	}
 )
 
 // Snapshot copies the relay's state, but for its sessions.
 func (r *Relay) Snapshot() oversight.Snapshot {
-	r.now = r.world.Now()
+	r.tick()
 	snap := oversight.Snapshot{
 		View: r.view, Serving: r.serving(), Closing: r.orders.Draining(), Sessions: r.Clients(),
 		Pinned: r.pinned, JournalBytes: r.journals.Bytes, Counters: r.counters.Copy(), Paused: r.orders.Pauses(),
@@ -51,7 +52,7 @@ func (r *Relay) describePools() []oversight.PoolInfo {
 		list[place[b.class]].AddBackend(b.State, b.replica)
 	}
 	for _, s := range r.active {
-		if w := s.w; w.wait == forPrimary || w.wait == forBackend || w.wait == forPin || w.wait == forVerdict {
+		if w := s.w; w.wait == flow.ForPrimary || w.wait == flow.ForBackend || w.wait == flow.ForPin || w.wait == flow.ForVerdict {
 			list[place[s.class]].AddWaiter(r.now - w.since)
 		}
 	}
@@ -71,7 +72,7 @@ func (r *Relay) Clients() int {
 
 // DescribeClients describes every session.
 func (r *Relay) DescribeClients() []oversight.ClientInfo {
-	r.now = r.world.Now()
+	r.tick()
 	list := make([]oversight.ClientInfo, 0, len(r.sessions))
 	for _, s := range r.sessions {
 		info := oversight.ClientInfo{
@@ -80,7 +81,7 @@ func (r *Relay) DescribeClients() []oversight.ClientInfo {
 		}
 		info.Application, _ = s.settings.Get("application_name")
 		if s.w != nil {
-			if info.State = waitNames[s.w.wait]; s.w.wait > forRoom {
+			if info.State = waitNames[s.w.wait]; s.w.wait > flow.ForRoom {
 				info.Waiting = r.now - s.w.since
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/shared/control"
@@ -90,7 +91,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	needs, hidden, _ := s.needsOf(stmts)
 	s.w.counters.Follow(needs | hidden)
 	if needs&effects.ResetsUse != 0 && !s.class.db.Analyzer().Builtin() && !s.statistics().PrimaryOnly {
-		s.run(tally.Resets, exchange.Support).reads = exchange.CountersReset
+		s.run(tally.Resets, exchange.Support).readAs(exchange.CountersReset)
 		s.caughtUp()
 	}
 	if w.inBlock() || !w.Script.Active() && !effects.AnyOf(stmts, effects.OwnTransaction) {
@@ -153,7 +154,7 @@ func (r *Relay) flushBackends(db *database, g *tally.Gathered) bool {
 		if b.State == pool.Idle && b.FreedAt != 0 && b.FreedAt <= from {
 			b.enter(pool.Busy)
 			b.FreedAt, b.Progress = 0, r.now // nobody has used it since
-			b.sendAlone(tally.Flush, expect{role: exchange.Client, reads: exchange.CountersFlushed})
+			b.sendAlone(tally.Flush, expect{role: exchange.Client, want: want{reads: exchange.CountersFlushed}})
 		}
 		done = done && (b.queue.Len() == 0 || b.queue.Front().reads != exchange.CountersFlushed)
 	}
@@ -174,9 +175,9 @@ func (s *Session) fetchTally(objects bool) {
 	if !w.started && s.pin == 0 {
 		s.release()
 	}
-	waiting, standbys := s.park(forTask), r.standbys()
+	waiting, standbys := s.park(flow.ForTask), r.standbys()
 	r.world.Tally(standbys, control.TallyRequest{Database: s.class.Database, Objects: objects}, func(sum string, failures []error) {
-		if r.now = r.world.Now(); !waiting.valid() {
+		if r.tick(); !waiting.valid() {
 			return
 		}
 		for i, err := range failures {

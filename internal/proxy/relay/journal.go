@@ -19,12 +19,13 @@ func (s *Session) keepJournal() {
 	}
 	if between {
 		s.cursors.Settle(&s.r.cursors)
-		w.checkpoint, w.answeredTo, w.startPortal = w.cursor, 0, w.portals.local()
+		w.checkpoint, w.answeredTo = w.cursor, 0
+		w.startPortal.KeepLocal(&w.portals)
 	}
 	if between || dropped && w.flight.Pending() == 0 && w.out.Len() == 0 { // the client knows of every change, and no replay will undo one
 		s.saveStatements()
 		s.statements.Forget()
-		w.out.Told = 0
+		w.out.TellAllStatements()
 	}
 }
 
@@ -41,12 +42,12 @@ func (s *Session) charge() {
 		return
 	}
 	kept := w.Pos() + s.statements.Mark()*statementCost + len(w.checkpoint.Script.Message())
-	if size := w.values.Size(); size > 0 && (w.journal.Charge(kept+size, &r.journals, r.journalCaps()) || w.journal.Verifying()) {
+	if size := w.values.Size(); size > 0 && (w.journal.Charge(kept+size, &r.journals, r.cfg.JournalCaps()) || w.journal.Verifying()) {
 		return
 	} else if size > 0 {
 		w.values.Forget() // its client may have seen none of them
 	}
-	if w.journal.Charge(kept, &r.journals, r.journalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.train.Planned() && w.replica {
+	if w.journal.Charge(kept, &r.journals, r.cfg.JournalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.train.Planned() && w.replica {
 		return
 	}
 	if w.plan.Read() && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
@@ -74,5 +75,5 @@ func (s *Session) endJournal() {
 	s.locks.TransactionOver(s.pin != 0)
 	s.customs().NoteHabits(w.delta.Made, true)
 	w.clock.EndTransaction(s.r.cfg.Hold / 100)
-	w.txn, w.attempt = txn{}, attempt{}
+	w.forgetTransaction()
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
@@ -71,8 +73,8 @@ func (s *Session) analyze(text []byte) *effects.Query {
 	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) && !s.steeredFrom(done.query) {
 		return done.query
 	}
-	waiting := s.park(forParser)
-	if !s.staysPut(text) {
+	waiting := s.park(flow.ForParser)
+	if !s.w.staysPut(text) {
 		text = bytes.Clone(text)
 	}
 	s.r.world.Analyze(s.analyzer(), text, lexing, func(q *effects.Query) {
@@ -143,7 +145,7 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	} else if q != nil {
 		s.weigh(q, w.text)
 	}
-	if !s.admitted(true) {
+	if !s.take(s.checkGate(true)) {
 		return false
 	}
 	if q != nil && w.refresh != 0 {
@@ -255,7 +257,7 @@ func (s *Session) judgedAgain() bool {
 		}
 	}
 	// More of its statements are to come, and then their check.
-	early := s.owesCheck() && (!w.commit.Failed() && w.backendStatus == wire.InBlock || w.own.has(putOffCheck) && !w.commit.Ending())
+	early := s.owesCheck() && (!w.commit.Failed() && w.backendStatus == wire.InBlock || w.own.Has(exchange.PutOffCheck) && !w.commit.Ending())
 	if w.check != 0 && !early && !s.refreshForCheck() {
 		return false
 	}
@@ -316,7 +318,7 @@ func (s *Session) awaitsCatalog() bool {
 	case waited >= max(lapse, s.timing().Left()/2):
 		s.backend.lose(nil)
 	default:
-		r.rejudging = append(r.rejudging, s.park(forTask))
+		r.rejudging = append(r.rejudging, s.park(flow.ForTask))
 	}
 	return true
 }
@@ -358,7 +360,7 @@ func (s *Session) misjudged(was relied, is *effects.Query) bool {
 	if !harmless {
 		s.noteLate(more)
 	}
-	committed := w.commit.ByItself() || w.backendStatus == wire.Idle && !w.flight.Open() && !w.commit.Failed() && w.flags&markable != 0
+	committed := w.commit.ByItself() || w.backendStatus == wire.Idle && !w.flight.Open() && !w.commit.Failed() && w.flags&commit.Markable != 0
 	switch {
 	case leaves && (w.seat.Shared() || w.seat.Followed()):
 		b.lose(nil) // what it left cannot be told from what the others did, and they must not use it
@@ -447,7 +449,5 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 	} else {
 		s.claimSequences(stmts, exchange.Support)
 	}
-	if w.epilogue == sent {
-		w.epilogue = notSent
-	}
+	w.epilogue.Outdate()
 }

@@ -9,12 +9,12 @@ import (
 // looks like one for a statement that waits for a lock, and has sent nothing yet. So a message that cannot
 // wait goes first. A server sends the replies that it has kept ahead of a FATAL, and that tells the two apart.
 
-var closeNothing = wire.AppendText(nil, wire.Close, "S"+noStatement)
+var closeNothing = wire.AppendText(nil, wire.Close, "S"+exchange.NoStatement)
 
 // knock starts an attempt on a backend that was idle. A standby's FATAL ends no session, and a pinned backend's is always its session's.
 func (s *Session) knock() {
 	if b := s.backend; !b.replica && s.pin == 0 && b.queue.Len() == 0 {
-		s.send(closeNothing, exchange.Prelude).reads = exchange.Knocked
+		s.send(closeNothing, exchange.Prelude).readAs(exchange.Knocked)
 	}
 }
 

@@ -1,8 +1,9 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/outbox"
-	"holdfast/internal/shared/wire"
+	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
 )
 
 // A server runs what it has been sent, whether or not the client stays for the
@@ -10,19 +11,17 @@ import (
 
 // Closed says that the client's connection has ended.
 func (s *Session) Closed() {
-	s.r.now = s.r.world.Now()
+	s.r.tick()
 	if s.closed || !s.mayYetCommit() {
 		s.dropTemporaries()
 		s.close()
 		return
 	}
 	w := s.w
-	whole := w.Pos()
-	for msg := range wire.Messages(w.unread()) {
-		whole += len(msg)
-	}
-	s.client, w.journal.In = outbox.To(nil), append(w.journal.In[:whole:whole], terminateMessage...)
-	if s.Drained(); s.w == w && w.wait == forInput {
+	whole := w.Pos() + frontend.Whole(w.unread())
+	s.client.Attach(nil)
+	w.journal.EndWith(whole, terminateMessage)
+	if s.Drained(); s.w == w && w.wait == flow.ForInput {
 		s.wake()
 	}
 }
@@ -37,21 +36,12 @@ func (s *Session) mayYetCommit() bool {
 	if w.journal.Verifying() {
 		at = w.frozen.Place()
 	}
-	mayWrite := !w.started || w.flags&markable != 0
+	mayWrite := !w.started || w.flags&commit.Markable != 0
 	if !w.plan.Read() && (mayWrite && (!at.HasBlock() || w.commit.Ending()) || at.Script.Unfinished()) {
 		return true
 	}
 	// What is under way is a read, or will be rolled back.
-	inRead := w.plan.Read() && !at.Script.Active()
-	for msg := range wire.Messages(w.journal.In[at.Pos():]) {
-		switch kind := msg[0]; {
-		case kind == wire.Sync:
-			inRead = false
-		case kind == wire.Query, kind == wire.FunctionCall, kind == wire.Execute && !inRead:
-			return true
-		}
-	}
-	return false
+	return frontend.RunsMore(w.journal.In[at.Pos():], w.plan.Read() && !at.Script.Active())
 }
 
 func (s *Session) terminate() {

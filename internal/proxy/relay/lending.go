@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/relay/altersystem"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/signals"
@@ -125,9 +126,9 @@ func (s *Session) takeCensus(q control.Question) *control.Census {
 	if !s.caughtUp() {
 		return nil
 	}
-	waiting := s.park(forTask)
+	waiting := s.park(flow.ForTask)
 	r.world.Census(q, func(c *control.Census, err error) {
-		if r.now = r.world.Now(); !waiting.valid() {
+		if r.tick(); !waiting.valid() {
 			return
 		}
 		if e := standin.CheckCensus(&q, c, err); e != nil {
@@ -147,7 +148,8 @@ func (s *Session) lendCensus(needs effects.Needs) bool {
 		return false
 	}
 	standin.LendCensus((*sender)(s), c, needs, control.Owner{Backend: b.id.PID, Session: s.key.PID, Sure: true}, builtin)
-	if c.Activity, s.r.scratch = nil, small(s.r.scratch); needs&effects.Signals != 0 {
+	s.r.scratch.Shrink()
+	if c.Activity = nil; needs&effects.Signals != 0 {
 		s.w.targets = signals.Lend((*sender)(s), c, s.key.PID, builtin)
 	}
 	return true
@@ -170,14 +172,14 @@ func (s *Session) namesNoSession(bind []byte) bool {
 
 // A sender is also an exchange.Sender.
 
-func (o *sender) Command(text []byte) *session.Statement { return o.r.control(text) }
+func (o *sender) Command(text []byte) *session.Statement { return o.r.own.Of(text) }
 
 func (o *sender) Lend(name, value string, role exchange.Role) {
 	(*Session)(o).carrying().Set(name, &value, true, role)
 }
 
 func (o *sender) Message(msg []byte, role exchange.Role, reads exchange.Reading) {
-	(*Session)(o).send(msg, role).reads = reads
+	(*Session)(o).send(msg, role).readAs(reads)
 }
 
 func (o *sender) Close(kind byte, name string, role exchange.Role) {

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
 )
@@ -45,7 +46,7 @@ func (b *Backend) ping() {
 
 func (b *Backend) sendPing(hub bool) {
 	if msg := b.life.Ping(hub, b.r.now, b.r.frontier.Latest.Safe); msg != nil {
-		b.sendAlone(msg, expect{role: exchange.Optional, reads: exchange.SignOfLife})
+		b.sendAlone(msg, expect{role: exchange.Optional, want: want{reads: exchange.SignOfLife}})
 	}
 }
 
@@ -62,7 +63,7 @@ func (b *Backend) answeredPing(sent byte) {
 	}
 	switch s, l := b.users[0], &b.life; {
 	case s.hub == nil:
-		if l.AnsweredPing(); s.w != nil && s.w.wait == forNews && !s.listening.AwaitsNews() {
+		if l.AnsweredPing(); s.w != nil && s.w.wait == flow.ForNews && !s.listening.AwaitsNews() {
 			s.wake()
 		}
 	case sent == wire.Sync:
@@ -73,7 +74,7 @@ func (b *Backend) answeredPing(sent byte) {
 		})
 	case l.AwaitsSignals():
 		b.r.world.AwaitSignals(b.id, func(err error) {
-			if b.r.now = b.r.world.Now(); l.Signalled(err) {
+			if b.r.tick(); l.Signalled(err) {
 				b.ping()
 			}
 		})
@@ -93,7 +94,7 @@ func (s *Session) heardFromLocks() bool {
 	case b.queue.Len() == 0 && b.cancels == 0:
 		b.sendPing(false)
 	}
-	s.park(forNews)
+	s.park(flow.ForNews)
 	return false
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -55,7 +56,7 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 		s.refuse(failure.Reserved(st.Name))
 		return false
 	}
-	if !s.usable() || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
+	if !s.take(s.w.checkUsable()) || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
 		return false
 	}
 	s.standInForCommand()
@@ -80,7 +81,7 @@ func (s *Session) subscribe(name string) bool {
 		if !s.w.started && s.pin == 0 {
 			s.release()
 		}
-		return s.park(forHub)
+		return s.park(flow.ForHub)
 	}, s.refuse)
 }
 

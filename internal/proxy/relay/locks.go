@@ -3,7 +3,10 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -23,7 +26,7 @@ func (s *Session) gotWriteSettings(hash []byte) {
 	if len(hash) != 8 {
 		return
 	}
-	s.w.own |= heardSettings
+	s.w.own.Note(exchange.HeardSettings)
 	if cause := s.w.tenure.WritesUnder(&s.w.basis, [8]byte(hash)); cause != "" {
 		s.fail(failure.NotReplayed(cause))
 	}
@@ -69,7 +72,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return !w.journal.Verifying()
 	case !r.frontier.Latest.Replaying, s.goesFirst():
 		return false
-	case !w.HasBlock() && w.flags&markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
+	case !w.HasBlock() && w.flags&commit.Markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
 		return false
 	case w.clock.Began() != 0 && r.replays.Yield():
 		r.frontier.Ticket()
@@ -103,10 +106,10 @@ func (s *Session) settleReplay(inTime bool) {
 	switch w := s.w; {
 	case inTime:
 		w.basis.Regained(s.r.frontier.Latest.Epoch)
-		if w.caughtUp.Over(); w.wait == forPrimary {
+		if w.caughtUp.Over(); w.wait == flow.ForPrimary {
 			s.wake()
 		}
-	case w.wait == forVerdict:
+	case w.wait == flow.ForVerdict:
 		w.basis.TooLate() // it may yet turn out to have committed
 	default:
 		s.r.counters.LateReplays++

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/replay"
@@ -30,7 +31,7 @@ func (c *class) obstacle() string {
 // lookUp has the class learn how things stand, and then calls done with that, or with nil.
 func (r *Relay) lookUp(c *class, done func(*control.Outset)) {
 	r.world.LookUp(control.Login{User: c.User, Database: c.Database, RoleOID: c.Outset.RoleOID}, func(role *control.Role) {
-		if r.now = r.world.Now(); role == nil {
+		if r.tick(); role == nil {
 			done(nil)
 			return
 		}
@@ -102,7 +103,7 @@ func (r *Relay) endClass(c *class, cause *wire.Error, all bool) {
 			s.end(cause)
 		case s.w == nil:
 			s.becameIdle()
-		case s.w.wait == forBackend || s.w.wait == forFresh:
+		case s.w.wait == flow.ForBackend || s.w.wait == flow.ForFresh:
 			s.wake()
 		}
 	}

@@ -11,7 +11,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
@@ -115,11 +118,11 @@ func (w *simulation) loseTail() {
 func (s *server) mark(p bound) bool {
 	w := s.world
 	switch p.text {
-	case string(sqlMarker.Text), string(sqlAsyncMarker.Text):
+	case string(commit.Marker(0, false).Text), string(commit.Marker(0, true).Text):
 		if len(s.rows) == 0 {
 			return true
 		}
-	case string(sqlForcedMarker.Text), string(sqlForcedAsyncMarker.Text), string(sqlBarrier.Text):
+	case string(commit.Marker(effects.ForceMarker, false).Text), string(commit.Marker(effects.ForceMarker, true).Text), string(sqlBarrier.Text):
 	default:
 		return false
 	}
@@ -171,9 +174,9 @@ func (s *server) tell(text string) bool {
 	case tellAtCommit:
 		s.rows = append(s.rows, text)
 	case tellAtLength:
-		size := holdBack
+		size := pacing.HoldBack
 		if s.world.random.IntN(16) == 0 {
-			size = holdBackUnproven
+			size = pacing.HoldBackUnproven
 		}
 		for range 3 {
 			s.say(&pgproto3.DataRow{Values: [][]byte{append([]byte(seen), make([]byte, size/2)...)}})

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/session"
@@ -36,7 +35,8 @@ func (r *Relay) Move(n int, free func(Link, *Session) (Link, error), pass func(L
 			continue
 		}
 		if link != s.client.Link() {
-			s.client, s.kept = outbox.To(link), nil
+			s.client.Attach(link)
+			s.kept = nil
 		}
 		if !s.kept.Holds() {
 			s.startKeeping()
@@ -67,7 +67,7 @@ func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Sessio
 
 // arrive is told which of the session's settings it has from its class.
 func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, attach func(*Session) (Link, error)) (*Session, error) {
-	r.now = r.world.Now()
+	r.tick()
 	state := m.State
 	s := &Session{
 		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, seen: proof.NewSight(&r.frontier),
@@ -78,9 +78,9 @@ func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, at
 	if err != nil {
 		return nil, err
 	}
-	s.client = outbox.To(link)
+	s.client.Attach(link)
 	s.class = r.rejoin(&m.Login, outdated)
-	r.sessions[s.key] = s
+	r.enrol(s)
 	s.inherit()
 	return s, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -30,7 +31,7 @@ var nobodys = new(session.Statement)
 
 // mayStillHave follows a message about a statement that has failed, or that the server has skipped.
 func (b *Backend) mayStillHave(name string) {
-	if name != "" && !reserved([]byte(name)) {
+	if name != "" && !frontend.Reserved([]byte(name)) {
 		b.statements[name] = &prepared{st: nobodys, doubted: true}
 	}
 }
@@ -103,7 +104,7 @@ func (s *Session) exposeStatements(uses, changes bool) {
 // relistStatements asks what has become of the exposed statements.
 func (s *Session) relistStatements(role exchange.Role) {
 	if s.w.exposed != nil {
-		s.run(sqlStatements, role, []byte(sqlSentinel.Alias)).reads = exchange.StatementList
+		s.run(sqlStatements, role, []byte(sqlSentinel.Alias)).readAs(exchange.StatementList)
 	}
 }
 

@@ -3,7 +3,9 @@ package relay
 import (
 	"time"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 )
@@ -32,7 +34,7 @@ func (s *Session) mayEndRequest() bool {
 
 // hasNews reports whether the session has all that was notified before it first asked. If not, the current step will run again.
 func (s *Session) hasNews() bool {
-	return s.listening.HasNews(func() waiter { return s.park(forNews) })
+	return s.listening.HasNews(func() waiter { return s.park(flow.ForNews) })
 }
 
 // droppedEarlyNews comes before a commit, from which a session's first LISTEN counts. One that was listening already gets
@@ -68,7 +70,7 @@ func (s *Session) stillListens() bool {
 
 // listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.
 func (s *Session) listenerOnlyRead() bool {
-	return (s.listening.Any() || s.doom.Bereft()) && s.w.flags&markable == 0 && !s.w.commit.ByItself()
+	return (s.listening.Any() || s.doom.Bereft()) && s.w.flags&commit.Markable == 0 && !s.w.commit.ByItself()
 }
 
 // checkNews limits the wait. A request that has failed goes on without its notifications, and so does a

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -207,7 +208,7 @@ func TestAListenersRequestDoesNotSucceedAcrossAWorkersDeath(t *testing.T) {
 				hub.backend.pause()
 				c.s.Receive(request)
 				left := steps
-				w.playUntil(func() bool { left--; return left < 0 || c.s.w.wait == forNews })
+				w.playUntil(func() bool { left--; return left < 0 || c.s.w.wait == flow.ForNews })
 				c.checkpoint()
 				c.inherit()
 				w.wait(2 * time.Second)

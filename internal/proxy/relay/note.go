@@ -48,7 +48,7 @@ func (s *Session) note(stmts []effects.Statement) {
 			w.tenure.MayHaveXID()
 		}
 		w.made.anything = w.made.anything || flags&effects.Defines == effects.Defines
-		if w.flags |= flags; flags&effects.Opaque != 0 {
+		if w.mayHaveDone(flags); flags&effects.Opaque != 0 {
 			s.backend.doubtStatements()
 		}
 		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
@@ -58,8 +58,8 @@ func (s *Session) note(stmts []effects.Statement) {
 			risk.Reach = replay.Outside
 		}
 		w.commit.Run(risk)
-		w.snapshot = w.snapshot || st.Isolation == effects.Snapshot
-		w.noteDeferred(st)
+		w.mayKeepSnapshot(st.Isolation == effects.Snapshot)
+		w.triggers.Note(st)
 		s.noteBasis(st)
 	}
 	if cause := w.basis.Bar(w.asRun()); cause != "" {

@@ -46,7 +46,7 @@ func (r *Relay) Paused(database string) bool { return r.orders.Paused(database) 
 
 // Resume undoes Pause. With "" it undoes every one.
 func (r *Relay) Resume(database string) {
-	r.now = r.world.Now()
+	r.tick()
 	r.orders.Resume(database)
 	r.openGate()
 }
@@ -54,7 +54,7 @@ func (r *Relay) Resume(database string) {
 // Kill ends the sessions of a database, or with "" all, and returns their number.
 // One that may have committed is first told the outcome.
 func (r *Relay) Kill(database string) int {
-	r.now = r.world.Now()
+	r.tick()
 	n := 0
 	for _, s := range r.sessions {
 		if s.hub != nil || database != "" && s.class.Database != database {
@@ -85,7 +85,7 @@ func (r *Relay) Drain() { r.DrainShare(1) }
 
 // DrainShare is Drain for about that share of the sessions, which include those of any smaller share.
 func (r *Relay) DrainShare(share float64) {
-	r.now = r.world.Now()
+	r.tick()
 	r.orders.Drain(share)
 	for _, s := range r.sessions {
 		if s.w == nil && s.r.orders.Drains(s.key) {

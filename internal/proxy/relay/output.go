@@ -3,15 +3,9 @@ package relay
 import (
 	"bytes"
 
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/shared/wire"
-)
-
-const (
-	// holdBack is how much of a reply is kept before the client gets any. A reply
-	// that the client has not seen can be replaced; one it has seen must be matched.
-	holdBack = 64 << 10
-	// holdBackUnproven is that for the primary's output, when each piece costs a wait for the quorum. It is also the most that a replica answers.
-	holdBackUnproven = 1 << 20
 )
 
 // pass takes a message from the backend, or part of one, for the client. What
@@ -19,19 +13,20 @@ const (
 // be the one that says that a statement is complete.
 func (s *Session) pass(p []byte, midMessage bool) {
 	w := s.w
-	if held := w.out.Len(); held >= holdBack {
+	if held := w.out.Len(); held >= pacing.HoldBack {
 		if s.splitTrain() {
 			return
 		}
 		if w.plan.LoneWrite() {
 			w.keepOutOfStacks() // there, nothing could slow it to its client's pace
 		}
-		switch untold := w.replica && !w.journal.Told() && !w.journal.Dropped(); {
-		case untold && held >= holdBackUnproven:
-			s.rerunAlone() // once the client had part of it, a vacuum, a switchover or the replica's death would fail it
+		reply := pacing.Reply{Held: held, Replica: w.replica, Seen: w.journal.Told() || w.journal.Dropped(), Limited: w.seat.Limited()}
+		reply.Costly = w.out.Unproven() || w.draws.Drew() || !midMessage && w.tenure.AwaitsXID()
+		switch reply.Decide() {
+		case pacing.RunOnPrimary:
+			s.rerunAlone()
 			return
-		case untold:
-		case !w.seat.Limited() && (w.replica || !w.out.Unproven() && !w.draws.Drew() && (midMessage || !w.tenure.AwaitsXID()) || held >= holdBackUnproven):
+		case pacing.PassOn:
 			if b := s.backend; s.mayPassPart() && !s.deliverPart(midMessage) || s.backend != b {
 				return
 			}
@@ -42,19 +37,6 @@ func (s *Session) pass(p []byte, midMessage bool) {
 	if s.heard(); w.commit.Token != 0 {
 		s.kept.Touch() // a successor could acknowledge the commit with this
 	}
-}
-
-// noteResultSize follows a request that is over. A session that repeats a large read then spares the replica.
-func (s *Session) noteResultSize() {
-	if w := s.w; w.plan.Read() && w.first != nil && w.passed >= holdBackUnproven {
-		s.largeShape = w.first.ShapeID
-	} else if s.expectsLargeResult() {
-		s.largeShape = 0
-	}
-}
-
-func (s *Session) expectsLargeResult() bool {
-	return s.largeShape != 0 && s.w.first != nil && s.w.first.ShapeID == s.largeShape
 }
 
 // deliverPart is deliver while the backend is still sending.
@@ -68,19 +50,15 @@ func (s *Session) deliverPart(midMessage bool) bool {
 	return true
 }
 
-// betweenRows reports whether the client could be given an error, as it must be before anything
-// can take effect. If it has part of a row, the current step will run again when it has the rest.
-func (s *Session) betweenRows() bool {
+// checkRows waits until the client could be given an error, as it must be before anything can take effect.
+func (s *Session) checkRows() flow.Step {
 	switch w := s.w; {
 	case w.journal.Verifying():
-		return true
-	case (s.backend.rest > 0 || s.client.Torn()) && !s.caughtUp():
-	case !s.client.Torn():
-		return true
-	case (w.out.Offered() || s.deliverAhead()) && s.client.Torn():
-		s.awaitProof()
+		return flow.Step{}
+	case (s.backend.rest > 0 || s.client.Torn()) && w.flight.Pending() > 0:
+		return flow.WaitUntil(flow.ForReplies)
 	}
-	return false
+	return flow.If(s.client.Torn(), flow.FinishRow)
 }
 
 // deliver gives the client its held output, now or as soon as that is proven. In a replay it checks
@@ -147,18 +125,9 @@ func (s *Session) confirmedStatements() int {
 	return s.statements.Mark()
 }
 
-// verified is for a replay that can go no further without the client, or is
-// about to commit. It reports whether everything the client saw has been
-// matched; if not, the session is waiting for replies or has failed.
-func (s *Session) verified() bool {
-	w := s.w
-	if !w.journal.Verifying() && !w.tenure.OwesComparison() {
-		return true
-	}
-	if s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {
-		s.diverged()
-	}
-	return false
+// checkReplay is for one that can go no further without the client, or is about to commit. All that the client saw must have been matched.
+func (w *work) checkReplay() flow.Step {
+	return flow.If(w.journal.Verifying() || w.tenure.OwesComparison(), flow.Compare)
 }
 
 // ready ends a request.
@@ -171,12 +140,12 @@ func (s *Session) ready() {
 	if w.params != nil && !w.journal.Verifying() && !w.lost.Untold() { // what a lost block had set goes with its error
 		s.deliver()
 		s.client.Announce(w.params.AppendChanges(nil, s.told))
-		s.told, w.params = w.params, nil
+		s.tellParameters()
 	}
 	s.r.reserve(&w.reserved, 0)
 	w.tenure.RequestAnswered()
 	if w.readyStatus() == wire.Idle {
-		w.portals = portals{}
+		w.portals.Clear()
 		s.deliver()
 		s.notify()
 	}
@@ -213,7 +182,9 @@ func (s *Session) answer(kind byte) {
 
 // complete is answer for a command tag.
 func (s *Session) complete(tag string) {
-	s.w.completed = s.w.completed || s.w.started && !s.w.Script.Active()
+	if s.w.started && !s.w.Script.Active() {
+		s.w.pipeline.CompleteLocally()
+	}
 	s.w.out.Complete(tag)
 	s.deliverLocal()
 }

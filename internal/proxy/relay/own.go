@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -11,23 +12,6 @@ import (
 // The proxy's own statements join a transaction at four points. Each has a function here, which gives their order.
 // None of those waits or fails. Statements that stand for one of the client's, as for RESET, are sent with that.
 // test/cost counts what each kind of transaction gets.
-
-// ownStatements is a set of those that an attempt has sent or owes, where that bears on what it sends later.
-type ownStatements uint16
-
-const (
-	owesIsolation  ownStatements = 1 << iota
-	heardSettings                // their hash, of its first write
-	putOffCheck                  // its client has been answered ahead of the schema check
-	lentSequences                // to the transaction
-	lentForSession               // see lendSequencesAhead
-	firedDeferred
-	owesLastvalAlone // it may have drawn on a sequence that has no name in its analysis
-	owesName         // it may have written what only a marker or a name would show its client for
-	namedClient
-)
-
-func (o ownStatements) has(some ownStatements) bool { return o&some != 0 }
 
 // sendAtCheckout gives the backend the session's state, and begins its block.
 func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
@@ -65,10 +49,11 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
-	facts, putOff := w.tenure.AskAfter(s.asAttempt(), lasting)|w.owedIsolation()|w.sets.OwedHash(), s.putsOffCheck()
+	facts, putOff := w.tenure.AskAfter(s.asAttempt(), commit.Lasting)|w.owedIsolation()|w.sets.OwedHash(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
-		facts, w.own = facts|probe.Invalidated, w.own&^putOffCheck // there it takes no statement
+		facts |= probe.Invalidated // there it takes no statement
+		w.own.Settle(exchange.PutOffCheck)
 	} else if !putOff && s.checkSchema(exchange.Support) {
 		s.askWithLastValues(facts)
 		return true
@@ -79,7 +64,7 @@ func (s *Session) sendAtRequestEnd() bool {
 // sendAtCommit sends the marker, the end of the transaction and the epilogue. st is as for commit.
 func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	w := s.w
-	watched := commits && w.defersText() && !w.own.has(firedDeferred)
+	watched := commits && w.defersText() && !w.triggers.Fired()
 	if watched {
 		s.watchStatements()
 	}
@@ -87,7 +72,9 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	case marked:
 		s.mark()
 	case commits:
-		s.nameAtCommit()
+		if w.commit.ByItself() && w.naming.Owed() && (w.flight.Implicit() || w.inBlock()) && !s.class.db.Analyzer().Builtin() {
+			s.nameCaller(exchange.Closing) // in the marker's place, for a write that shares its attempt with a statement that commits by itself
+		}
 		w.history.Ends(!w.replica && !w.commit.ByItself() && w.executed)
 		w.commit.End()
 	default:
@@ -105,6 +92,6 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	if watched {
 		s.backend.doubtStatements()
 	}
-	s.send(syncMessage, exchange.Closing).reads = exchange.TransactionOver
+	s.send(syncMessage, exchange.Closing).readAs(exchange.TransactionOver)
 	s.sendEpilogue()
 }

@@ -1,15 +1,11 @@
 package relay
 
 import (
-	"bytes"
 	"cmp"
 
-	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
 )
-
-// A client is told of the values that its own connection would have reported, whichever backends have served it.
 
 // noteParameters arranges to tell the client of reported values that have changed.
 func (s *Session) noteParameters() {
@@ -50,47 +46,17 @@ func (b *Backend) fixParameters() {
 
 // parameters returns what the backend has reported, as a value that sessions share.
 func (b *Backend) parameters() *session.Parameters {
-	const maxShared, largestShared = 4096, 4 << 10
-	if shared := b.r.reported[b.reportedHash]; shared != nil {
-		return shared
-	}
-	made, size := session.NewParameters(&b.reported), 0
-	for _, value := range b.reported.All() {
-		size += len(value)
-	}
-	if size > largestShared { // it would outlive its session, and count in none's weight
-		return made
-	}
-	return bounded.Put(b.r.reported, maxShared, b.reportedHash, made)
+	return b.r.reported.Of(&b.reported, b.reportedHash)
 }
 
-// inferParameters works out what the backend would have reported after its commit.
-func (s *Session) inferParameters() { s.w.params = s.parametersIfCommitted(s.w.params) }
+// oweParameters takes the values that the next ReadyForQuery reports, where no backend's word gives them.
+func (w *work) oweParameters(params *session.Parameters) { w.params = params }
 
-// parametersIfCommitted takes those from before the transaction.
-func (s *Session) parametersIfCommitted(params *session.Parameters) *session.Parameters {
-	w := s.w
-	if w.delta.Any(session.ResetAll) {
-		params = s.greeted
-	} else if w.delta.Unread() != "" {
-		params = cmp.Or(s.told, params) // the session is ending, and must not be told an older value
-	}
-	return params.With(func(name string) *string {
-		if value, _ := w.delta.Value(name); w.delta.Stands(session.Assigned, name) && !w.delta.Masked(name) {
-			return value
-		}
-		return nil
-	})
-}
+// takeBackParameters follows an attempt that has left nothing.
+func (w *work) takeBackParameters() { w.params = cmp.Or(w.initial, w.params) }
 
-// withReports applies ParameterStatus messages.
-func withReports(params *session.Parameters, reports []byte) *session.Parameters {
-	return params.With(func(name string) *string {
-		for msg := range wire.Messages(reports) {
-			if body := wire.Body(msg); bytes.EqualFold(body.String(), []byte(name)) {
-				return new(string(body.String()))
-			}
-		}
-		return nil
-	})
+// tellParameters follows the report of those that were owed, and returns them.
+func (s *Session) tellParameters() *session.Parameters {
+	s.told, s.w.params = s.w.params, nil
+	return s.told
 }

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/control"
@@ -48,7 +49,7 @@ func (s *Session) ask(req pool.Request) {
 	req.Owner, req.Shape = (*asker)(s), w.shape
 	first := s.goesFirst() || s.hub != nil && r.sched.AtQuota(s.class.Class) // a hub's listener may have the last backend, and be waiting
 	placing.Standing{First: w.first, Recovered: w.history.Recovered(), GoesFirst: first, Picky: s.needing().Picky(), Displaced: w.respite.Take()}.Rank(&req)
-	s.park(forBackend)
+	s.park(flow.ForBackend)
 	w.request, w.alias = req, ""
 	if name, binds := placing.BoundName(w.unread()); binds && !w.Script.Active() {
 		if st := s.statements.Get(name); st != nil {

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -23,15 +24,15 @@ var (
 )
 
 // checkText refuses statements that cannot go as they are written.
-func (s *Session) checkText(stmts []effects.Statement) step {
+func (s *Session) checkText(stmts []effects.Statement) flow.Step {
 	switch w := s.w; {
 	case !effects.ShowsText(stmts):
 	case effects.AnyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
-		return refuseWith(errTextNeedsCut)
+		return flow.RefuseWith(errTextNeedsCut)
 	case len(stmts) > 1 && w.values.Keeps(), effects.AnyOf(stmts, effects.ReadsSequence) && w.values.Differs():
-		return giveUpWith(failure.NotReplayed(replay.ShowsGenerated))
+		return flow.GiveUpWith(failure.NotReplayed(replay.ShowsGenerated))
 	}
-	return step{}
+	return flow.Step{}
 }
 
 // goesAsWritten reports whether statements that are about to run may call current_query(), and need no stand-in on their backend.
@@ -67,14 +68,14 @@ func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects
 // commitAsWritten returns the client's own COMMIT in place of the proxy's, if triggers are left to it.
 func (s *Session) commitAsWritten(own *session.Statement) *session.Statement {
 	if w := s.w; own == sqlCommit && w.closedBy != nil && !w.closedBy.Chain && w.leavesDeferred() && !w.Script.Several() {
-		return s.r.control(s.commandText())
+		return s.r.own.Of(s.commandText())
 	}
 	return own
 }
 
 // hidesCommitText reports whether a COMMIT cannot go as it is written, though such a trigger may ask for it.
 func (w *work) hidesCommitText(st *effects.Statement) bool {
-	return w.defersQueryText && st.Kind == effects.Commit && w.Status() != wire.Failed && (st.Chain || w.Script.Several())
+	return w.triggers.ReadQueryText() && st.Kind == effects.Commit && w.Status() != wire.Failed && (st.Chain || w.Script.Several())
 }
 
 // choosesIsolationAhead runs a SET TRANSACTION that begins such a Query by itself too, since what the proxy sends ahead of the whole may take
@@ -89,6 +90,6 @@ func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
 	}
 	first := sqltext.Split(c.Text(), s.told.Lexing, nil)[0]
 	w.FollowOptions(st)
-	s.run(s.r.control(c.Text()[first.Start:first.End]), exchange.Support)
+	s.run(s.r.own.Of(c.Text()[first.Start:first.End]), exchange.Support)
 	return true
 }

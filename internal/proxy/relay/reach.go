@@ -27,7 +27,7 @@ func (r *Relay) tendReach() {
 func (r *Relay) probeReach(node control.Node) {
 	reach, lapses := r.reaches.Of(node.Name), r.frontier.Lapses()
 	r.world.Reach(node, func(reached bool) {
-		r.now = r.world.Now()
+		r.tick()
 		was := reach.Out()
 		if reach.Probed(r.now, reached, r.serving() && r.frontier.Lapses() == lapses); reach.Out() && !was {
 			r.log.Warn("a replica cannot be reached, so its reads go elsewhere", "node", node.Name)

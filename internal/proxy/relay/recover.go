@@ -9,9 +9,12 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/leftover"
+	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -106,7 +109,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		}
 		s.claimLocks(b)
 	case s.pin != 0 && s.claimLocks(b):
-		if w != nil && w.wait == forRoom {
+		if w != nil && w.wait == flow.ForRoom {
 			s.wake()
 		}
 		return
@@ -139,7 +142,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.resolve(b.id, ruling.Meant(cause, func() bool {
-		return w.hold.Waiting() || w.wait == forPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()
+		return w.hold.Waiting() || w.wait == flow.ForPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()
 	}))
 }
 
@@ -162,7 +165,7 @@ func (s *Session) resolve(backend control.Backend, fatal *wire.Error) {
 	w := s.w
 	q := ruling.Ask(backend, fatal, &w.commit, w.released != nil, s.appendToken)
 	w.tenure.AskAboutLocks(&q.Doubt, &w.basis, w.flags)
-	waiting := s.park(forVerdict)
+	waiting := s.park(flow.ForVerdict)
 	s.fence(q.Doubt, q.MayCommit(&w.commit), func(v control.Verdict, err error) {
 		if waiting.valid() {
 			killed := q.Answered(v, err, &w.commit, &w.basis)
@@ -218,13 +221,13 @@ func (s *Session) decide(killed *wire.Error) {
 	action, failure := ruling.Findings{
 		ReplyKnown: w.flight.Asked() == 0 && s.backend == nil && !w.mayLackNotices() && !w.LacksChain(w.closedBy, &w.delta),
 		Cancelled:  w.cancelled(), GoesOn: w.frozen.GoesOn(w.journal.In), Attempts: w.history.Replays(), Lost: lost,
-		Bar: ruling.Bar(w.basis.Refusal(w.asRun()), s.r.now >= w.clock.Due() && !w.clientIdle(), s.r.errNoMemory),
+		Bar: ruling.Bar(w.basis.Refusal(w.asRun()), s.r.now >= w.clock.Due() && !w.clientIdle(), func() *wire.Error { return memory.Exhausted(s.r.cfg.MaxMemory) }),
 	}.Rule(c)
 	s.abandon()
 	s.doom.Seal(lost)
-	if w.params = w.initial; c.Phase() == replay.Proven {
+	if w.oweParameters(w.initial); c.Phase() == replay.Proven {
 		w.out.Outlived()
-		s.inferParameters()
+		w.oweParameters(reported.IfCommitted(&w.delta, w.params, s.greeted, s.told))
 		s.loseSequences()
 		s.keepChanges(&session.Settings{})
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -47,7 +48,7 @@ func (s *Session) refuse(e *wire.Error) {
 // sendRefusal aborts the backend's transaction with e, unless something already sent fails first.
 func (s *Session) sendRefusal(e *wire.Error) {
 	s.w.refusal = e
-	s.send(s.r.named(wire.Describe, 'S', noStatement), exchange.Support).reads = exchange.Refusal
+	s.send(s.r.scratch.Named(wire.Describe, 'S', exchange.NoStatement), exchange.Support).readAs(exchange.Refusal)
 	s.endSegment()
 }
 
@@ -56,4 +57,25 @@ func (s *Session) wakeToRefuse(e *wire.Error) {
 	s.refuse(e)
 	s.w.pumping = false
 	s.wake()
+}
+
+// report counts and logs an error of the proxy's that the client is being sent, and returns it.
+func (s *Session) report(e *wire.Error) *wire.Error {
+	switch {
+	case s.hub != nil, s.serves != nil, s.retakes != nil, e.Repeated:
+	case s.told == nil, !failure.HasKind(e):
+		s.r.counters.Errors.Add(e.Code)
+	default:
+		application, _ := s.settings.Get("application_name")
+		s.r.ReportFailure(e, "user", s.class.User, "database", s.class.Database, "application", application, "pid", s.key.PID)
+	}
+	return e
+}
+
+// ReportFailure counts and logs an error that has a failure.Kind. The relay does so itself for the sessions that it has.
+func (r *Relay) ReportFailure(e *wire.Error, who ...any) {
+	kind, message := failure.KindOf(e)
+	r.counters.Errors.Add(e.Code)
+	r.counters.Failures.Add(kind)
+	r.log.Info(message, append([]any{"sqlstate", e.Code, "cause", string(kind.Cause)}, who...)...)
 }

@@ -31,16 +31,22 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/outbox"
-	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/config"
 	"holdfast/internal/proxy/relay/cursors"
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
+	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/settings"
@@ -51,7 +57,6 @@ import (
 	"holdfast/internal/proxy/relay/timeline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
@@ -113,35 +118,8 @@ type World interface {
 	Report(u control.Usage)
 }
 
-// Config is the relay's settings. Sizes are in bytes.
-type Config struct {
-	Proxy     uint32            // see control.ProxyNumber; it must never change
-	AuthorKey control.AuthorKey // nor must this
-
-	DrawPID func(n uint32) uint32 // in place of rand.Uint32N, for a simulation that must repeat; or nil
-
-	Zone                string // whose replicas are preferred, if any
-	ReplicaReads        bool
-	BlockReads          bool
-	RetakeUnprovenLocks bool
-	SessionConsistency  bool          // a read need only see its own session's commits
-	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read
-	StackDepth          int           // reads, or writes, that may share a backend at once
-
-	Hold         time.Duration // the longest wait for a primary
-	QueueTimeout time.Duration // the longest wait for a backend
-
-	Quotas pool.Rules // a session has the first that matches
-
-	MaxClients        int
-	MaxMessage        int
-	MaxSettings       int // in one session
-	MaxStatements     int // in one session
-	BackendStatements int // prepared on one backend
-	MaxJournal        int // for one transaction
-	MaxJournals       int // for all together
-	MaxMemory         int
-}
+// Config is the relay's settings.
+type Config = config.Config
 
 // Relay is the state of one proxy.
 type Relay struct {
@@ -164,10 +142,9 @@ type Relay struct {
 	numbering pids.Numbering
 	signals   signals.Queue[*Session]
 	hubs      map[hubKey]*hub
-	reported  map[uint64]*session.Parameters // shared among sessions, by hash
-	controls  map[string]*session.Statement  // texts of BEGIN
-	variants  map[ownVariant]*session.Statement
-	texts     recentTexts // names and values of settings
+	reported  reported.Shared
+	own       exchange.Statements
+	texts     bounded.Texts // names and values of settings
 
 	active    []*Session // those that have work
 	spare     []*work
@@ -190,7 +167,7 @@ type Relay struct {
 	pools
 	schemas
 	turns
-	memory
+	memory  memory.Budget[*Session]
 	seals   seal.Rounds
 	cursors cursors.Store
 	keeping keeping
@@ -202,9 +179,8 @@ type Relay struct {
 
 	nextExpiry, nextLookups time.Duration
 
-	tokens  tokens
-	serial  uint64 // for marker tokens, and for statements that are not shared
-	scratch []byte // for one outgoing message
+	tokens  commit.Tokens
+	scratch exchange.Scratch
 	sets    settings.Scratch
 	leaders []*Backend // for one round of followCommits
 
@@ -223,16 +199,18 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		databases: map[string]*database{},
 		expiring:  map[*Session]expiry{},
 		hubs:      map[hubKey]*hub{},
-		reported:  map[uint64]*session.Parameters{},
-		controls:  map[string]*session.Statement{},
-		variants:  map[ownVariant]*session.Statement{},
-		numbering: pids.New(), tokens: newTokens(),
+		reported:  reported.Shared{},
+		own:       exchange.NewStatements(),
+		numbering: pids.New(), tokens: commit.NewTokens(),
 	}
 	r.feed = feed.New(agents{r}, log)
 	r.catalogs = catalog.New(world, catalogKeeper{r}, &r.frontier, log)
 	r.applyQuotas()
 	return r
 }
+
+// tick reads the clock. Every way into the relay, from a socket, a timer or a call's answer, does that first.
+func (r *Relay) tick() { r.now = r.world.Now() }
 
 // Reconfigure changes the settings for all work from now on.
 func (r *Relay) Reconfigure(cfg Config) {
@@ -242,7 +220,7 @@ func (r *Relay) Reconfigure(cfg Config) {
 
 // SetView tells the relay how the cluster stands.
 func (r *Relay) SetView(v control.View) {
-	r.now = r.world.Now()
+	r.tick()
 	if v.Epoch != r.view.Epoch {
 		r.readAllWithheld()
 	}
@@ -298,7 +276,7 @@ func (r *Relay) openGate() { wakeAll(&r.gated) }
 // Turn ends a round of input. It hands out backends and fires timers, and
 // returns how long the relay can do without another call.
 func (r *Relay) Turn() time.Duration {
-	r.now = r.world.Now()
+	r.tick()
 	if r.now >= r.nextSweep {
 		elapsed := r.now - (r.nextSweep - sweepEvery)
 		r.nextSweep = r.now + sweepEvery
@@ -341,7 +319,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 		if i < len(r.active) {
 			s := r.active[i]
 			s.guarded(func() {
-				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == forInput {
+				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == flow.ForInput {
 					s.shelve()
 					s.leaveAfterPreparing()
 				}
@@ -376,16 +354,19 @@ func (r *Relay) abandonSilentPrimary() {
 	}
 }
 
+// Serving reports whether the relay knows a primary whose lease is live.
+func (r *Relay) Serving() bool { return r.serving() }
+
+// enrol lists a session that has logged in, or come from another process.
+func (r *Relay) enrol(s *Session) { r.sessions[s.key] = s }
+
 // Quit closes the backends and the feed of a relay that has no session left,
 // and will be given no more sessions or views.
 func (r *Relay) Quit() {
-	r.now = r.world.Now()
+	r.tick()
 	for _, b := range snapshot(r.backends) {
 		b.retire()
 	}
 	r.view = control.View{}
 	r.feed.Drop()
 }
-
-// Serving reports whether the relay knows a primary whose lease is live.
-func (r *Relay) Serving() bool { return r.serving() }

@@ -53,7 +53,8 @@ func (r *Relay) boundGaps() {
 func (h *hub) ask(q *listen.Question) {
 	r := h.r
 	r.world.Resolve(q.Doubt, q.Due-r.now, func(v control.Verdict, err error) {
-		if r.now, r.hubNews = r.world.Now(), true; !h.Stands(q) {
+		r.tick()
+		if r.hubNews = true; !h.Stands(q) {
 			return
 		}
 		queue, closed := h.Judge(v, err)

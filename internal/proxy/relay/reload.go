@@ -22,8 +22,7 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 		return // from PostgreSQL 18 the question would keep the batch's next statement from running outside a block
 	}
 	if db.reloads.MayAsk(s.backend.id.Node, s.r.now) {
-		e := s.run(sqlLoadTime, exchange.Support)
-		e.reads, e.st = exchange.ConfigLoadTime, st
+		s.run(sqlLoadTime, exchange.Support).wants(want{reads: exchange.ConfigLoadTime, st: st})
 	}
 }
 
@@ -52,8 +51,7 @@ func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	}
 	s.runAheadOf(stmts, func(role exchange.Role) {
 		s.run(discard, role)
-		e := s.run(sqlLoadTime, role)
-		e.reads, e.oid = exchange.ReloadHeeded, run
+		s.run(sqlLoadTime, role).wants(want{reads: exchange.ReloadHeeded, oid: run})
 	})
 }
 

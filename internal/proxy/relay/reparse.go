@@ -29,8 +29,7 @@ func (s *Session) noteParsing(st *session.Statement) {
 	for i, name := range quietParsing {
 		args[i] = []byte(name)
 	}
-	e := s.run(setbatch.SQLGet(len(args)), exchange.Support, args...)
-	e.reads, e.st = exchange.ParseSettings, st
+	s.run(setbatch.SQLGet(len(args)), exchange.Support, args...).wants(want{reads: exchange.ParseSettings, st: st})
 	s.caughtUp()
 }
 

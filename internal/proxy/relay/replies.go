@@ -1,10 +1,9 @@
 package relay
 
 import (
-	"strconv"
-
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
@@ -51,18 +50,19 @@ func (s *Session) reply(e *expect, msg []byte) {
 		w.tenure.PortalOver(e.name)
 		w.out.MarkTag(len(msg))
 		w.before = risks{w.flags, w.commit.Risk()}
-		w.noteCompleted(e, msg)
+		w.pipeline.Complete(e.sent, msg, w.flags)
 		s.executed(e)
 	case wire.PortalSuspended:
 		s.noteSuspended(e)
-		w.noteCompleted(e, msg)
+		w.pipeline.Complete(e.sent, msg, w.flags)
 		s.executed(e)
 	case functionCallResponse:
 		s.executed(e)
 	case wire.CloseComplete:
 		s.cursors.NoteUse(nil, s.w.running)
 	case wire.CopyInResponse:
-		if s.copiedAhead(e) || s.deliver() {
+		// If the data has all come, the CopyInResponse can travel with the rest of the reply.
+		if e.sent == wire.Query && !w.journal.Verifying() && frontend.HasAllOfCopy(w.unread()) || s.deliver() {
 			w.flight.BeginCopy()
 			w.journal.BeginCopy()
 			w.awaited.Forget()
@@ -91,7 +91,7 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.gotValues(e.name, &row)
 	case exchange.PrivilegedValue:
 		if !s.carrying().GotPrivileged(e.name, row.Value()) {
-			w.epilogue = failed
+			w.epilogue.Fail()
 		}
 	case exchange.RoleOIDs:
 		s.carrying().GotRoles(&row)
@@ -151,19 +151,23 @@ func (s *Session) read(e *expect, msg []byte) {
 // notice takes a NoticeResponse that came while the backend worked on e.
 func (s *Session) notice(e *expect, msg []byte) {
 	w := s.w
-	switch code := string(wire.Field(msg, 'C')); {
-	case string(wire.Field(msg, 'R')) == "SyncRepWaitForLSN":
-		// Someone has cut the wait for standbys short, so the commit is not safe yet.
+	switch kind := failure.NoticeOf(msg); {
+	case kind == failure.WaitCut:
 		if w.commit.Run(replay.Risk{Barrier: true}); e.role == exchange.Epilogue {
-			w.epilogue = failed
+			w.epilogue.Fail()
 		}
 	case w.targets != nil && s.askedForSignal(msg):
-	case code == failure.CodeAdminShutdown, code == failure.CodeCrashShutdown:
-		s.backend.warned = true // the connection is about to end, and that is no part of the reply
-	case e.role == exchange.Closing && string(wire.Field(msg, 'R')) == "AtCleanup_Portals":
-		// It is about the portal of the client's ROLLBACK, in whose place the proxy's own has run.
-	case e.role == exchange.Closing && code != failure.CodeNoBlock:
-		s.commitNotice(msg)
+	case kind == failure.LastWords:
+		s.backend.warned = true
+	case e.role == exchange.Closing && kind != failure.AboutEnding:
+		if msg = w.triggers.Notice(msg); msg == nil {
+			return
+		} else if w.backendBlock.CommitsQuery() {
+			w.out.AddBeforeTag(msg)
+		} else {
+			w.out.Add(msg)
+		}
+		s.heard()
 	case e.role == exchange.Client && (e.lock == nil || e.lock.Hear(msg) != nil):
 		b := s.backend
 		w.draws.NoteRows()
@@ -182,7 +186,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w.cutShort = w.cutShort || string(code) == failure.CodeCanceled
 	switch {
 	case e.role == exchange.Epilogue:
-		w.epilogue = failed
+		w.epilogue.Fail()
 		s.noteDenied(code)
 		return
 	case e.role == exchange.Optional:
@@ -204,8 +208,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		s.diverged()
 		return
 	}
-	if (w.replica || w.seat.Shared()) && worthRetrying(code) {
-		if string(code) == codeReadOnly {
+	if (w.replica || w.seat.Shared()) && failure.WorthRetrying(code) {
+		if string(code) == failure.CodeReadOnly {
 			w.avoid.Note(placing.MayWrite)
 		}
 		s.rerunAlone()
@@ -223,14 +227,12 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if string(code) == failure.CodeCanceled {
 		w.overran = w.timed || s.madeWay()
 	}
-	position, placed := errorPosition(msg)
-	mistake := placed && e.sent == wire.Query && code[0] == '4' && code[1] == '2' && len(e.fx) > 0 // in the text: none of it ran
+	blame := failure.BlameOf(msg, e.sent, e.fx)
 	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
-		// A SET that fails has made nothing. But DDL may find a mistake in one part after it has run another, and so may a cast to regtype.
-		if st := &e.fx[0]; !st.Assigns && (!mistake || st.Flags&effects.Schema != 0 || len(wire.Field(msg, 'W')) > 0) {
+		if st := &e.fx[0]; blame.MayHaveMade {
 			s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort)
 		}
-		if !mistake || len(wire.Field(msg, 'W')) > 0 {
+		if blame.MayHaveRun {
 			s.noteFailed(&e.fx[0], msg)
 		}
 		s.keepNamesBefore(len(e.fx))
@@ -249,7 +251,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if e.role == exchange.Support {
 		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
 	}
-	if mistake && e.fx[0].Flags&effects.Opaque != 0 {
+	if blame.Mistake && e.fx[0].Flags&effects.Opaque != 0 {
 		w.flags = w.before.flags
 		w.commit.NotRun(w.before.Risk)
 	}
@@ -277,36 +279,16 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		msg = s.report(s.request.Word(errSequenceLost)).Append(nil)
 	case e.sent == wire.Bind && string(code) == failure.CodeProtocol:
 		msg = s.withOwnName(msg, e.name)
-	case placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
+	case blame.Placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
 		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {
-			msg = wire.ReplaceField(msg, 'P', strconv.Itoa(rewritten.PositionBefore(position)))
+			msg = blame.InClientsText(msg, rewritten, 0)
 		}
-	case placed && e.sent == wire.Query && (w.shift > 0 || w.rewritten != nil):
-		if w.rewritten != nil {
-			position = w.rewritten.PositionBefore(position)
-		}
-		msg = wire.ReplaceField(msg, 'P', strconv.Itoa(position+w.shift))
+	case blame.Placed && e.sent == wire.Query && (w.shift > 0 || w.rewritten != nil):
+		msg = blame.InClientsText(msg, w.rewritten, w.shift)
 	}
 	w.refusal, w.rebegun = nil, false
 	w.out.Add(msg)
 	w.out.KeepTag()
 	s.heard()
 	s.w.SkipRequest(e.simple)
-}
-
-func errorPosition(msg []byte) (position int, ok bool) {
-	position, err := strconv.Atoi(string(wire.Field(msg, 'P')))
-	return position, err == nil && len(wire.Field(msg, 'C')) == 5
-}
-
-const codeReadOnly = "25006"
-
-// worthRetrying reports whether a read's error may be due to the standby, or
-// to the reads ahead of it, and not to the statement.
-func worthRetrying(code []byte) bool {
-	switch string(code[:min(2, len(code))]) {
-	case "0A", "25", "26", "40", "53", "55", "58", "72", "XX":
-		return true
-	}
-	return false
 }

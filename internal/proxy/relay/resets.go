@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/shared/effects"
@@ -35,7 +37,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 	switch names, sure := s.class.resetLate.Resets(s.outline(), s.class.logins.Startup(), stmts, bind); {
 	case names == nil:
 		return true
-	case s.pin == 0 && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(markable|effects.Holds|effects.Opaque) == 0):
+	case s.pin == 0 && (!w.started || w.basis.Refusal(w.asRun()) == "" && w.flags&(commit.Markable|effects.Holds|effects.Opaque) == 0):
 		if !s.caughtUp() {
 			return false
 		}
@@ -43,7 +45,7 @@ func (s *Session) keepsStartup(stmts []effects.Statement, bind []byte) bool {
 			s.rerun()
 		} else {
 			s.release()
-			w.routing = routing{}
+			w.forgetRoute()
 		}
 		return false
 	case sure == "":
@@ -87,7 +89,7 @@ func (s *Session) restoreStartup(st *effects.Statement) {
 		return
 	}
 	s.w.putBack.Restore(s.carrying(), st, startup.Reset{
-		Logins: s.class.logins.Startup(), Last: s.w.Script.Active() && !s.w.Script.Unfinished(), MayStartOver: s.mayStartOver(), Command: s.r.control, Nothing: sqlNothing,
+		Logins: s.class.logins.Startup(), Last: s.w.Script.Active() && !s.w.Script.Unfinished(), MayStartOver: s.mayStartOver(), Command: s.r.own.Of, Nothing: sqlNothing,
 	})
 }
 
@@ -99,13 +101,13 @@ func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
 }
 
 // checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
-func (s *Session) checkSnapshot(stmts []effects.Statement) step {
+func (s *Session) checkSnapshot(stmts []effects.Statement) flow.Step {
 	w := s.w
-	if next := s.checkFetchedEarly(); next.kind != proceed && effects.AnyQuery(stmts) {
+	if next := s.checkFetchedEarly(); next.Kind != flow.Proceed && effects.AnyQuery(stmts) {
 		return next
 	}
 	if !w.putBack.TookSnapshot() || w.Status() == wire.Failed {
-		return step{}
+		return flow.Step{}
 	}
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.
 	tells := w.snapshot && w.journal.Told() && effects.AnyQuery(stmts) ||
@@ -114,5 +116,5 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) step {
 }
 
 func (s *Session) mayStartOver() bool {
-	return s.movable() && s.w.flags&markable == 0 && !s.w.journal.Dropped()
+	return s.movable() && s.w.flags&commit.Markable == 0 && !s.w.journal.Dropped()
 }

@@ -5,7 +5,9 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/interruption"
+	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -46,7 +48,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	s.activate()
 	w, h := s.w, in.Heir(r.world.Clock())
 	if w.journal.In = in.Input; in.Standing != s.told {
-		w.params = in.Standing
+		w.oweParameters(in.Standing)
 	}
 	s.startKeeping()
 	s.kept.Inherit(h, r.world)
@@ -61,7 +63,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 	}
 	w.frozen, w.history = interruption.Freeze(w.cursor, h.Owed, nil), interruption.Inherited(&h.Progress)
 	w.lost = block.Inherited(&w.Client, h.Lost, h.Untold, h.FailedBefore)
-	waiting := s.park(forVerdict)
+	waiting := s.park(flow.ForVerdict)
 	h.Await(waiting.valid)
 	catchUp()
 	if !s.closed {
@@ -77,7 +79,8 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 
 // goTo takes a place in input of some length.
 func (s *Session) goTo(at *takeover.Place, input int, t *takeover.Times) {
-	if s.w.cursor = at.Restore(input, sqlBegin, s.r.control); at.Block {
+	place := at.Restore(input, sqlBegin, s.r.own.Of)
+	if s.w.standAt(&place); at.Block {
 		s.startBlockClock()
 		s.w.blockAt -= t.BlockAge(s.r.world)
 	}
@@ -95,7 +98,7 @@ func (s *Session) judgeInherited(h *takeover.Heir, waiting waiter) {
 		}
 		if known && committed {
 			if len(h.Parameters) > 0 {
-				s.w.params = withReports(s.reported(), h.Parameters)
+				s.w.oweParameters(reported.Apply(s.reported(), h.Parameters))
 			}
 			s.paySchemaDebts(h, waiting, finish)
 			return
@@ -166,7 +169,7 @@ func (s *Session) restartInherited(h *takeover.Heir) {
 	if h.Ran {
 		s.r.counters.Reruns++
 	}
-	w.txn, w.attempt = txn{}, attempt{}
+	w.forgetTransaction()
 	w.clock.EndWait()
 	w.history = interruption.Restarted(&h.Progress)
 	if len(w.unread()) == 0 && !w.Script.Active() {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/shared/effects"
 )
 
 var bothProtocols = [...][]byte{simpleQuery(insertRow), runs(insertRow)}
@@ -166,9 +166,9 @@ func TestASuccessorDoesNotAcknowledgeACommitWithoutItsNotices(t *testing.T) {
 		w.want("the write", c.answer(), "")
 		c.s.Receive(simpleQuery("commit"))
 		w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
-		c.s.w.defersNotices = defers
+		c.s.w.triggers.Note(&effects.Statement{DefersNotices: defers})
 		c.checkpoint()
-		c.s.client = outbox.To(nil) // the worker is dead
+		c.s.client.Attach(nil) // the worker is dead
 		w.playUntil(func() bool { return w.rows[insertRow] == 2 })
 		c.inherit()
 		w.want("the answer", c.answer(), want)

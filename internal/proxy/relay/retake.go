@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/session"
@@ -85,7 +86,7 @@ func (r *Relay) claimableLocks() map[string][]probe.AdvisoryLock {
 func (c *lockClaim) ask(d control.Doubt) {
 	r := c.r
 	r.world.Resolve(d, c.Left(r.now), func(v control.Verdict, err error) {
-		switch r.now = r.world.Now(); {
+		switch r.tick(); {
 		case c.Closed():
 		case err != nil || !v.Granted:
 			r.log.Info("a claim to advisory locks is refused", "pid", c.session.key.PID, "reason", v.Refusal, "error", err)
@@ -166,7 +167,7 @@ func (c *lockClaim) resume() {
 func (c *lockClaim) handOver() {
 	s := c.session
 	passBackend(c.deputy, s)
-	if c.close(); s.w != nil && s.w.wait == forPrimary {
+	if c.close(); s.w != nil && s.w.wait == flow.ForPrimary {
 		s.wake()
 	}
 }
@@ -202,7 +203,7 @@ func (c *lockClaim) refuse() {
 		c.resume()
 	case !s.request.UnderWay() && (s.w == nil || !s.w.started):
 		s.end(s.doom.Cause())
-	case s.w != nil && s.w.wait == forPrimary:
+	case s.w != nil && s.w.wait == flow.ForPrimary:
 		s.wake()
 	}
 }
@@ -226,14 +227,14 @@ func (s *Session) awaitsClaim() bool {
 		c.forfeit()
 		return false
 	}
-	c.decides = s.park(forVerdict)
+	c.decides = s.park(flow.ForVerdict)
 	return true
 }
 
 // maySetLocksAside reports whether the attempt is a replay that a rollback would leave with just the locks that it began with.
 func (s *Session) maySetLocksAside() bool {
 	w := s.w
-	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.history.Recovered() && w.HasBlock() && w.epilogue == notSent && w.commit.Covered() &&
+	return s.locks.AsItBegan() && s.backend != nil && s.pin == session.AdvisoryLocks && w.started && w.history.Recovered() && w.HasBlock() && !w.epilogue.Begun() && w.commit.Covered() &&
 		w.flags&(effects.Opaque|effects.CopyIn) == 0
 }
 
@@ -251,10 +252,10 @@ func (s *Session) setLocksAside() {
 	b.orphan(s)
 	for i := range b.queue.Len() - 1 {
 		if e := b.queue.At(i); e.role == exchange.Support {
-			e.role = exchange.Optional // the block may have failed
+			e.mayFail() // the block may have failed
 		}
 	}
-	b.queue.At(b.queue.Len() - 1).reads = exchange.TransactionOver
+	b.queue.At(b.queue.Len() - 1).readAs(exchange.TransactionOver)
 	c := s.r.newClaim(s, nil)
 	c.Claim = s.locks.SetAside(c, s.r.now+s.r.holdLimit())
 	passBackend(s, c.appointDeputy())

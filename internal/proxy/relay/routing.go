@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/catchup"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/route"
 )
@@ -16,7 +17,7 @@ func (s *Session) route() {
 	if !w.plan.Surveyed() && !s.survey() {
 		return
 	}
-	if w.plan.Read() && !w.avoid.Replicas() && !s.expectsLargeResult() && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
+	if w.plan.Read() && !w.avoid.Replicas() && !s.largeRead.Is(w.first) && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
@@ -31,7 +32,7 @@ func (s *Session) route() {
 			}
 		}
 		if !s.tryReplica() {
-			r.catchup.Wait(staleRead(s.park(forFresh)))
+			r.catchup.Wait(staleRead(s.park(flow.ForFresh)))
 		}
 		return
 	}
@@ -52,7 +53,7 @@ func (s *Session) tryReplica() bool {
 	if !known || !catchup.AnyReplayed(&r.frontier, needed) {
 		return false
 	}
-	if r.zone.WillReach(needed) && (s.w.wait != forFresh || !r.isLate(s.w)) {
+	if r.zone.WillReach(needed) && (s.w.wait != flow.ForFresh || !r.isLate(s.w)) {
 		return false // it waits for a replica in the proxy's own zone
 	}
 	s.ask(pool.Request{Line: &s.class.Replicas, After: needed})
@@ -64,7 +65,7 @@ func (s *Session) tryReplica() bool {
 // backlog of reads does not stay on a primary that is already short of backends.
 func (s *Session) divert() {
 	r, w := s.r, s.w
-	if s.enqueue(); s.w != w || w.wait != forBackend {
+	if s.enqueue(); s.w != w || w.wait != flow.ForBackend {
 		return
 	}
 	w.proof.Diverted(&r.frontier)

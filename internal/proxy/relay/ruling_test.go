@@ -125,7 +125,7 @@ func TestARequestIsCalledCommittedOnlyIfAllOfItRan(t *testing.T) {
 			c := w.newClient().keep()
 			c.s.Receive(test.request)
 			w.playUntil(func() bool { return c.s.w.commit.Token != 0 })
-			c.s.w.defersNotices = true
+			c.s.w.triggers.Note(&effects.Statement{DefersNotices: true})
 			c.checkpoint()
 			server := w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.backend == c.s.backend })]
 			c.s.backend.link.Pause()

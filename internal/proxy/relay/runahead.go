@@ -13,7 +13,7 @@ func (w *work) runsAhead(end int) bool {
 // runAhead takes the message that has just been sent for the end of the client's request.
 func (s *Session) runAhead() {
 	queue := &s.backend.queue
-	queue.At(queue.Len() - 1).reads = exchange.RequestEnded
+	queue.At(queue.Len() - 1).readAs(exchange.RequestEnded)
 	s.w.ahead.Sent()
 }
 

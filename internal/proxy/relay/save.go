@@ -7,7 +7,9 @@ import (
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/cancels"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/leftover"
+	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -134,7 +136,7 @@ func (s *Session) Unfinished() bool {
 }
 
 // NeedsInput reports whether the session can do no more without its client.
-func (s *Session) NeedsInput() bool { return s.w == nil || s.w.wait == forInput }
+func (s *Session) NeedsInput() bool { return s.w == nil || s.w.wait == flow.ForInput }
 
 func (s *Session) noteProgress(p *takeover.Progress) {
 	w := s.w
@@ -160,13 +162,13 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 	live, start, portals := &w.cursor, &w.cursor, &w.portals
 	if p.Ran {
 		known := *w.frozen.Place()
-		if p.Owed = w.frozen.Owed(); w.wait != forVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
+		if p.Owed = w.frozen.Owed(); w.wait != flow.ForVerdict { // by then the attempt is frozen, and its phase no longer says what was sent
 			known, p.Owed = w.clientsPlace()
 		}
 		known, p.Owed = w.placeAfterLoss(known, p.Owed)
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
-	restarts := (portals.empty() || portals.unnamed.done) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets())
+	restarts := (portals.Empty() || portals.Unnamed().Done()) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets())
 	p.NotePlaces(live, start, len(w.journal.In), restarts)
 	if w.started {
 		s.noteOutcome(&p.End, live)
@@ -176,7 +178,7 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 // waitSoFar is for the checkpoint to say how long the request has waited.
 func (s *Session) waitSoFar() takeover.Wait {
 	r, w := s.r, s.w
-	return takeover.Wait{Request: s.timing(), Clocks: r.world, HasBackend: s.backend != nil, Gated: w.wait == forPrimary && !r.isPaused(s.class.db)}
+	return takeover.Wait{Request: s.timing(), Clocks: r.world, HasBackend: s.backend != nil, Gated: w.wait == flow.ForPrimary && !r.isPaused(s.class.db)}
 }
 
 // heldByProcess names state of the session's that no successor can have, if there is any.
@@ -221,7 +223,7 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 		o.Doubt.Token = string(r.keeping.scratch)
 	}
 	if o.Marked && w.delta.Any(session.Outlasting) {
-		o.Parameters = s.parametersIfCommitted(w.initial).AppendChanges(nil, w.initial)
+		o.Parameters = reported.IfCommitted(&w.delta, w.initial, s.greeted, s.told).AppendChanges(nil, w.initial)
 	}
 	if !o.Replied {
 		return

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -68,26 +70,26 @@ func (s *Session) putsOffCheck() bool {
 	if !s.owesCheck() {
 		return false
 	}
-	if w.own &^= putOffCheck; s.promptChecks > 0 {
+	if w.own.Settle(exchange.PutOffCheck); s.promptChecks > 0 {
 		s.promptChecks--
 		return false
 	}
 	_, withoutTrigger := s.class.logins.Value("holdfast.event_trigger")
 	if w.HasBlock() && !w.history.Recovered() && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.Watched() && !withoutTrigger && !s.differsInSettings() {
-		w.own |= putOffCheck
+		w.own.Note(exchange.PutOffCheck)
 	}
-	return w.own.has(putOffCheck)
+	return w.own.Has(exchange.PutOffCheck)
 }
 
 // needCheckFirst is the effects that depend on what earlier statements did, cannot be undone, or would set a check off.
-const needCheckFirst = lasting | effects.ReadsSequence
+const needCheckFirst = commit.Lasting | effects.ReadsSequence
 
 // checkedBefore has such statements, and a savepoint, wait for a check that was put off. It spares the session's next ones that round trip.
 // If it returns false, the session is waiting, or has left its backend.
 func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.own.has(putOffCheck) || w.check == 0 || w.Status() == wire.Failed ||
+	if !w.own.Has(exchange.PutOffCheck) || w.check == 0 || w.Status() == wire.Failed ||
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&needCheckFirst != 0 || st.Kind == effects.Savepoint }) {
 		return true
 	}
@@ -95,7 +97,7 @@ func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 	if s.checkSchema(exchange.Support); !s.caughtUp() || !s.judgedAgain() {
 		return false
 	}
-	w.own &^= putOffCheck
+	w.own.Settle(exchange.PutOffCheck)
 	return true
 }
 
@@ -128,7 +130,7 @@ func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[
 		}
 		w.owesDomains = false
 	}
-	s.run(st, role, args...).reads = exchange.SchemaChecked
+	s.run(st, role, args...).readAs(exchange.SchemaChecked)
 }
 
 // domainsToCheck returns the arguments of probe.DomainCheck for all that the backend's sessions rely on, or nil.
@@ -176,7 +178,7 @@ func (s *Session) checkedForCommit(commits bool) bool {
 	case s.owesCheck() && commits && s.mayFailByCheck():
 		s.sendCheck(sqlFailingSchemaCheck, exchange.Loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
 		return true
-	case !commits || w.flags&markable == 0 || w.commit.ByItself() || !s.differsInSettings():
+	case !commits || w.flags&commit.Markable == 0 || w.commit.ByItself() || !s.differsInSettings():
 		s.checkSchema(exchange.Closing)
 		return true
 	}
@@ -202,7 +204,7 @@ func (b *Backend) arm() {
 	if db := b.class.db; db.Loaded() && !db.Analyzer().Builtin() {
 		b.checks.Send(false)
 		b.link.Write(firstCheck)
-		*b.queue.Push() = expect{sent: wire.Query, role: exchange.Optional, reads: exchange.SchemaChecked}
+		*b.queue.Push() = expect{sent: wire.Query, role: exchange.Optional, want: want{reads: exchange.SchemaChecked}}
 	}
 }
 
@@ -240,7 +242,7 @@ func (b *Backend) gotCheck(msg []byte) {
 		db.Advance()
 	}
 	for i := 0; i < len(b.users); i++ {
-		if s := b.users[i]; s.w != nil && s.w.wait == forReplies && s.w.flight.Pending() == 0 { // a pinned session may be idle
+		if s := b.users[i]; s.w != nil && s.w.wait == flow.ForReplies && s.w.flight.Pending() == 0 { // a pinned session may be idle
 			if s.wake(); s.backend != b {
 				i--
 			}

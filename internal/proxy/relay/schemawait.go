@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/effects"
@@ -25,7 +27,7 @@ func (s *Session) vouched() bool {
 func (s *Session) refreshForCheck() bool {
 	r, w, b, db := s.r, s.w, s.backend, s.class.db
 	if b.checks.Pending(w.check) && w.unchecked == 0 {
-		r.rejudging = append(r.rejudging, s.park(forReplies)) // it is behind another's read
+		r.rejudging = append(r.rejudging, s.park(flow.ForReplies)) // it is behind another's read
 		return false
 	}
 	answered := b.checks.Answered(w.check)
@@ -41,7 +43,7 @@ func (s *Session) refreshForCheck() bool {
 		b.invalidate(w.check) // the worst is assumed
 	}
 	if b.checks.WorthWaiting(&r.frontier, r.visibility.Visible(), db.Refreshes().Next(), r.now) {
-		waiting := s.park(forTask)
+		waiting := s.park(flow.ForTask)
 		r.unshown, r.rejudging = append(r.unshown, waiting), append(r.rejudging, waiting)
 		return false
 	}
@@ -99,7 +101,7 @@ func (s *Session) mayPassPart() bool {
 // a limit, since the refresh may be waiting for a lock that only the statement's end will free.
 func (s *Session) holdsEnoughUnjudged() bool {
 	r, w := s.r, s.w
-	return w != nil && w.out.Len() >= holdBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
+	return w != nil && w.out.Len() >= pacing.HoldBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
 		!s.class.db.Current(w.refreshAfter)
 }
 
@@ -155,7 +157,7 @@ func (s *Session) followsSuspect() bool {
 	case s.w.behindLeaver && b.reuse.WasLeftUnjudged():
 		s.rerun()
 	case b.users[0] != s && b.users[0].w.check != 0:
-		s.r.rejudging = append(s.r.rejudging, s.park(forReplies))
+		s.r.rejudging = append(s.r.rejudging, s.park(flow.ForReplies))
 	default:
 		return false
 	}

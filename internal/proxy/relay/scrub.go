@@ -37,7 +37,7 @@ func (s *Session) scrub() {
 var sqlDiscardPlans = session.Own("DISCARD PLANS")
 
 func (s *Session) discardPlans(role exchange.Role) {
-	s.run(sqlDiscardPlans, role).reads = exchange.PlansDiscarded
+	s.run(sqlDiscardPlans, role).readAs(exchange.PlansDiscarded)
 }
 
 // runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.
@@ -65,7 +65,7 @@ func (s *Session) idleApart(l *pool.Line) (latest *pool.Backend) {
 // noteSchemaAsked has the epilogue look for a temporary schema that current_schema() may make under a path which ends with the transaction.
 func (w *work) noteSchemaAsked(st *effects.Statement) {
 	if st.Traits&effects.AsksSchema != 0 && !w.replica && (st.Traits&effects.HasTemporaryPath != 0 || w.anywhere || strings.Contains(strings.ToLower(w.spelt), "pg_temp")) {
-		w.flags |= effects.Holds
+		w.mayHaveDone(effects.Holds)
 	}
 }
 
@@ -85,7 +85,7 @@ func (s *Session) dropTemporaries() {
 func (s *Session) loadModules(functions []uint32, role exchange.Role) {
 	b, db := s.backend, s.class.db
 	for _, oid := range functions {
-		s.run(s.r.control([]byte(probe.Load(oid, db.Analyzer().RunsDo()))), role).reads = exchange.ModuleLoaded
+		s.run(s.r.own.Of([]byte(probe.Load(oid, db.Analyzer().RunsDo()))), role).readAs(exchange.ModuleLoaded)
 		if b.changesSeen() >= db.Changes() { // or a standby may yet lack the function
 			b.reuse.Loads(oid)
 		}

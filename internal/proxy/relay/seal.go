@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/replay"
@@ -21,8 +22,8 @@ func (s *Session) noteDraws(st *effects.Statement) {
 		s.r.seals.Setval(&w.draws, s.class.Database, !s.class.db.Analyzer().Builtin())
 	}
 	c := seal.Circumstances{Unseen: s.unseen(st), MayDefer: st.IsSet && w.mayDefer(), OpensCursor: settings.MayOpenCursor(st), Quiet: w.owesNoReply()}
-	for _, p := range w.portals.fetchedBy(st) {
-		c.ByPortal = c.ByPortal || slices.ContainsFunc(p.query.Statements, func(st effects.Statement) bool {
+	for _, p := range w.portals.FetchedBy(st) {
+		c.ByPortal = c.ByPortal || slices.ContainsFunc(p.Query.Statements, func(st effects.Statement) bool {
 			return len(st.Sequences) > 0 || st.Kind == effects.Execute || s.unseen(&st)
 		})
 	}
@@ -110,7 +111,7 @@ func (w *work) assumeLateDraw() {
 // mayQuoteValue reports whether an error can tell of a row: one of data, of a constraint or a view's check, or a function's own.
 func mayQuoteValue(code []byte) bool {
 	class := string(code[:min(2, len(code))])
-	return !worthRetrying(code) && class != "08" && class != "42" && class != "57"
+	return !failure.WorthRetrying(code) && class != "08" && class != "42" && class != "57"
 }
 
 // publishedSetval reports whether every proxy has given up its reservations. If not, acknowledge runs again when they have.
@@ -122,7 +123,7 @@ func (s *Session) publishedSetval() bool {
 	var waiting waiter
 	failed := w.commit.Failed() // a rollback must not wait for a primary that is gone
 	if !failed {
-		waiting = s.park(forTask)
+		waiting = s.park(flow.ForTask)
 		w.schema.AwaitFleet()
 	}
 	s.class.db.Publish(control.SchemaChange{Setval: true}, func() {

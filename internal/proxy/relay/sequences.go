@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/outline"
@@ -26,12 +27,12 @@ import (
 func (s *Session) claimSequences(stmts []effects.Statement, role exchange.Role) {
 	if b := s.backend; s.needsSequences(stmts) {
 		if b.seqUsed {
-			s.run(sqlDiscardSequences, role).reads = exchange.SequencesCleared
+			s.run(sqlDiscardSequences, role).readAs(exchange.SequencesCleared)
 		}
 		b.seqOwner, b.seqUsed, s.seqHome = s, true, b
 		s.sequences.Moved()
 	} else if b.seqUsed && b.seqOwner != s && !s.w.comesFirstInTransaction(stmts) && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode }) {
-		s.run(sqlDiscardSequences, role).reads = exchange.SequencesCleared // the function may just have been made to draw
+		s.run(sqlDiscardSequences, role).readAs(exchange.SequencesCleared) // the function may just have been made to draw
 		b.seqOwner, b.seqUsed = nil, false
 	}
 }
@@ -82,13 +83,13 @@ func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 		text, _ := s.sequencesFor(stmts)
 		s.carrying().Set(probe.SequenceSetting, &text, false, exchange.Prelude)
 		s.send(syncMessage, exchange.Prelude)
-		w.own |= lentForSession
+		w.own.Note(exchange.LentForSession)
 	}
 }
 
 // takeSequencesBack is part of the epilogue.
 func (s *Session) takeSequencesBack() {
-	if s.w.own.has(lentForSession) {
+	if s.w.own.Has(exchange.LentForSession) {
 		s.carrying().Set(probe.SequenceSetting, nil, false, exchange.Epilogue)
 	}
 }
@@ -96,11 +97,11 @@ func (s *Session) takeSequencesBack() {
 // lendSequences gives rewritten calls the values from earlier transactions.
 func (s *Session) lendSequences(stmts []effects.Statement) {
 	w := s.w
-	if len(s.sequences) == 0 && !w.own.has(lentSequences) && !w.values.Differs() || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
+	if len(s.sequences) == 0 && !w.own.Has(exchange.LentSequences) && !w.values.Differs() || !readsSequence(stmts) || w.comesFirstInTransaction(stmts) {
 		return
 	}
 	text, doubted := s.sequencesFor(stmts)
-	w.own |= lentSequences
+	w.own.Note(exchange.LentSequences)
 	if s.carrying().Set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.Analyzer().RunsDo() {
 		s.carrying().Set(probe.DoubtedSetting, &doubted, true, exchange.Support)
 		s.run(sqlSettleDoubted, exchange.Support)
@@ -181,14 +182,14 @@ func (s *Session) noteSequences(st *effects.Statement) {
 
 func (s *Session) noteDrawnBy(st *effects.Statement) {
 	if s.mayAdvance(s.drawnBy(st)); st.Namesakes {
-		s.w.own |= owesLastvalAlone // it may be from one that the guess has left out
+		s.w.own.Note(exchange.OwesLastvalAlone) // it may be from one that the guess has left out
 	}
 }
 
 func (s *Session) mayAdvance(oids []uint32) {
 	w := s.w
 	if w.delta.Advanced = s.sequences.Affected(w.delta.Advanced, oids); slices.Contains(oids, 0) {
-		w.own |= owesLastvalAlone
+		w.own.Note(exchange.OwesLastvalAlone)
 	}
 }
 
@@ -294,7 +295,7 @@ func (s *Session) searchPath() string {
 // If only one sequence can have been drawn on, lastval has changed only if that has.
 func (s *Session) readSequences() {
 	advanced := s.w.delta.Advanced
-	together := len(advanced) == 2 && !s.w.own.has(owesLastvalAlone) && s.w.flags&(lasting|effects.SetsSequence) == 0
+	together := len(advanced) == 2 && !s.w.own.Has(exchange.OwesLastvalAlone) && s.w.flags&(commit.Lasting|effects.SetsSequence) == 0
 	if together {
 		advanced = advanced[1:]
 	}
@@ -311,8 +312,7 @@ func (s *Session) readSequences() {
 		} else if oid == session.Lastval {
 			read, args = sqlLastval, nil
 		}
-		e := s.run(read, exchange.Optional, args...)
-		e.reads, e.oid = reads, oid
+		s.run(read, exchange.Optional, args...).wants(want{reads: reads, oid: oid})
 	}
 	if s.w.flight.Open() {
 		s.send(syncMessage, exchange.Optional)

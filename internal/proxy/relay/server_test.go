@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -350,11 +351,11 @@ func (s *server) execute(p bound) bool {
 		row(fmt.Append(nil, s.commitsShown()))
 	case text == readCounts:
 		for range 3 {
-			row(fmt.Appendf(nil, "%0*d", holdBack*2/3, s.commitsShown()))
+			row(fmt.Appendf(nil, "%0*d", pacing.HoldBack*2/3, s.commitsShown()))
 		}
 	case text == readMany:
 		for range 3 {
-			row(bytes.Repeat([]byte{'x'}, holdBack*2/3))
+			row(bytes.Repeat([]byte{'x'}, pacing.HoldBack*2/3))
 		}
 	}
 	s.say(&pgproto3.CommandComplete{CommandTag: []byte(verb)})

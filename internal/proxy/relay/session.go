@@ -12,6 +12,11 @@ import (
 	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/limits"
+	"holdfast/internal/proxy/relay/memory"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reloads"
@@ -56,7 +61,7 @@ type Session struct {
 	listening  listener
 	cursors    cursors.Kept
 	seen       proof.Sight
-	largeShape uint64 // of its last read that was too large for a replica
+	largeRead  pacing.LargeRead
 
 	backend  *Backend
 	pin      session.Holdings // what ties it to its backend between transactions
@@ -98,16 +103,17 @@ func (r *Relay) NewSession(c *Client) *Session {
 // Start hands the session its connection, on which AuthenticationOk has been sent.
 func (s *Session) Start(link Link, who Identity) {
 	r := s.r
-	r.now = r.world.Now()
-	s.client, s.since, s.class, s.seen = outbox.To(link), r.now, r.join(who), proof.NewSight(&r.frontier)
+	r.tick()
+	s.client.Attach(link)
+	s.since, s.class, s.seen = r.now, r.join(who), proof.NewSight(&r.frontier)
 	s.key = r.newKey()
-	r.sessions[s.key] = s
+	r.enrol(s)
 	r.counters.Logins++
 	switch {
 	case s.hub == nil && r.Clients() > r.cfg.MaxClients:
 		s.end(failure.New(failure.CodeTooMany, "sorry, too many clients already"))
-	case s.hub == nil && r.tight:
-		s.end(r.errNoMemory())
+	case s.hub == nil && r.memory.Tight():
+		s.end(memory.Exhausted(r.cfg.MaxMemory))
 	case s.startup.Len() > r.cfg.MaxSettings:
 		s.end(failure.Limit("the number of settings", r.cfg.MaxSettings))
 	default:
@@ -121,7 +127,7 @@ func (s *Session) Receive(p []byte) {
 	if s.closed {
 		return
 	}
-	s.r.now = s.r.world.Now()
+	s.r.tick()
 	s.r.counters.BytesIn += uint64(len(p))
 	s.kept.Received(len(p))
 	dropped := min(len(p), s.toDrop)
@@ -133,14 +139,14 @@ func (s *Session) Receive(p []byte) {
 	}
 	w := s.w
 	if s.timing().NoteArrival(len(p), len(w.unread())); w.flight.Copying() {
-		w.Reposition(w.journal.TakeCopy(p, w.Pos(), &s.r.journals, s.r.journalCaps()))
+		w.Reposition(w.journal.TakeCopy(p, w.Pos(), &s.r.journals, s.r.cfg.JournalCaps()))
 	} else {
 		w.journal.Take(p, !w.refersToInput())
 	}
-	if w.wait != forInput || w.journal.Verifying() {
+	if w.wait != flow.ForInput || w.journal.Verifying() {
 		w.clock.Awaited(s.r.now) // it waits for a replay
 	}
-	if w.wait == forInput {
+	if w.wait == flow.ForInput {
 		s.wake()
 	} else {
 		s.throttle()
@@ -152,11 +158,11 @@ func (s *Session) Drained() {
 	if s.w == nil {
 		return
 	}
-	s.r.now = s.r.world.Now()
+	s.r.tick()
 	if b := s.backend; b != nil && s.w.out.Claim.Ticket == 0 {
 		b.resume()
 	}
-	if s.w.wait == forRoom {
+	if s.w.wait == flow.ForRoom {
 		s.wake()
 	}
 }
@@ -203,12 +209,12 @@ func (s *Session) pump() {
 	w.pumping = true
 	s.kept.SetRunning(true)
 	s.guarded(s.runSteps)
-	s.kept.SetRunning(w.wait == forParser)
+	s.kept.SetRunning(w.wait == flow.ForParser)
 	w.pumping = false
 	switch {
 	case s.closed:
 		s.shed()
-	case w.wait == forInput && len(w.journal.In) == 0 && w.Status() == wire.Idle && !w.started && !w.Skips() && w.lost.Cause() == nil && w.portals.empty() && w.params == nil:
+	case w.wait == flow.ForInput && len(w.journal.In) == 0 && w.Status() == wire.Idle && !w.started && !w.Skips() && w.lost.Cause() == nil && w.portals.Empty() && w.params == nil:
 		s.throttle()
 		s.deactivate()
 		s.keepAgain()
@@ -222,9 +228,9 @@ func (s *Session) pump() {
 func (s *Session) runSteps() {
 	const stepsPerLook, slice = 32, 2 * time.Millisecond
 	r, began := s.r, s.r.now
-	for steps := 1; s.w.wait == running && !s.closed; steps++ {
+	for steps := 1; s.w.wait == flow.Running && !s.closed; steps++ {
 		if steps%stepsPerLook == 0 && r.world.Now()-began > slice {
-			r.yielded = append(r.yielded, s.park(forRoom))
+			r.yielded = append(r.yielded, s.park(flow.ForRoom))
 			return
 		}
 		s.step()
@@ -233,7 +239,7 @@ func (s *Session) runSteps() {
 
 // throttle stops reading from a client who is far ahead of the server.
 func (s *Session) throttle() {
-	stop := s.w.wait != forInput && len(s.w.unread()) > highWater
+	stop := s.w.wait != flow.ForInput && len(s.w.unread()) > highWater
 	if s.client.Throttle(stop); stop {
 		s.carried.StoppedReading(s.r.now)
 	} else {
@@ -250,7 +256,7 @@ func (s *Session) step() {
 		s.copyIn()
 		return
 	case w.flight.Draining() && (w.flight.Pending() > 0 || s.r.signals.Owes(s)):
-		s.park(forReplies)
+		s.park(flow.ForReplies)
 		return
 	case w.flight.Draining():
 		s.settle()
@@ -277,15 +283,15 @@ func (s *Session) peek() []byte {
 	case n < 0:
 		s.end(failure.New(failure.CodeProtocol, "invalid message length"))
 	case n > s.r.cfg.MaxMessage:
-		return s.skipOversized(n, s.r.errOversized())
+		return s.skipOversized(n, limits.Oversized(s.r.cfg.MaxMessage))
 	case n > 0 && n <= len(rest):
 		return rest[:n:n]
-	case n >= largeMessage && !s.roomForMessage(n):
-		return s.skipOversized(n, s.r.errNoMemory())
+	case n >= memory.LargeMessage && !s.roomForMessage(n):
+		return s.skipOversized(n, memory.Exhausted(s.r.cfg.MaxMemory))
 	case s.w.journal.Verifying() && !s.w.flight.Copying():
-		s.verified()
+		s.take(s.w.checkReplay())
 	default:
-		s.park(forInput)
+		s.park(flow.ForInput)
 	}
 	return nil
 }
@@ -295,12 +301,12 @@ func (s *Session) handle(msg []byte) {
 	switch kind := msg[0]; {
 	case kind == wire.Terminate:
 		s.terminate()
-	case kind == wire.CopyData, kind == wire.CopyDone, kind == wire.CopyFail, w.Skips() && kind != wire.Sync:
+	case frontend.IsCopyData(kind), w.Skips() && kind != wire.Sync:
 		w.Consume(len(msg))
 	case s.doom.Cause() != nil && !s.request.UnderWay():
 		s.end(s.doom.Cause())
 	case w.flight.Pending() == 0 && s.client.Buffered() > highWater:
-		s.park(forRoom)
+		s.park(flow.ForRoom)
 	default:
 		if s.request.Begin(); w.clock.Began() == 0 && !w.journal.Verifying() {
 			s.timing().Begin(len(w.unread()))
@@ -308,7 +314,7 @@ func (s *Session) handle(msg []byte) {
 		if s.awaitsDelegate(msg) {
 			return
 		}
-		if kind == wire.Query || kind == wire.FunctionCall || kind == oversizedSimple || kind == wire.Flush || !s.raisesLoss(kind) {
+		if frontend.IsScript(kind) || kind == wire.Flush || !s.raisesLoss(kind) {
 			s.dispatch(msg)
 		}
 	}
@@ -321,9 +327,9 @@ func (s *Session) dispatch(msg []byte) {
 	switch msg[0] {
 	case wire.Query, wire.FunctionCall:
 		s.w.StartScript(script.Of(msg))
-	case oversizedSimple:
+	case frontend.OversizedSimple:
 		s.w.StartScript(script.Refused(msg, s.whyOversized()))
-	case oversizedExtended:
+	case frontend.OversizedExtended:
 		s.refuse(s.whyOversized())
 	case wire.Parse:
 		s.parse(msg)
@@ -355,7 +361,7 @@ func (s *Session) sync(msg []byte) {
 	case w.flight.Open() && !w.HasBlock(), w.backendBlock.Wrapped(), w.train.Joined() > 0:
 		s.commit(nil)
 	case w.flight.Open() && w.runsAhead(w.Pos()+len(msg)):
-		s.sendClose('S', noStatement, exchange.Support)
+		s.sendClose('S', exchange.NoStatement, exchange.Support)
 		s.runAhead()
 		w.Consume(len(msg))
 	case w.flight.Open(), w.flight.Pending() > 0:

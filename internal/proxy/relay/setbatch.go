@@ -16,7 +16,7 @@ func (o *sender) Run(st *session.Statement, role exchange.Role, args ...[]byte) 
 
 func (o *sender) Ask(st *session.Statement, role exchange.Role, reads exchange.Reading, name string, args ...[]byte) {
 	e := (*Session)(o).run(st, role, args...)
-	e.reads, e.name = reads, name
+	e.wants(want{reads: reads, name: name})
 }
 
 // gotValues takes the row that answers one statement of setbatch.Read.
@@ -24,7 +24,7 @@ func (s *Session) gotValues(names string, row *wire.Reader) {
 	w := s.w
 	for name := range setbatch.Names(names) {
 		if value := row.Value(); value != nil {
-			w.delta.Read(name, new(s.r.shareText(value)))
+			w.delta.Read(name, new(s.r.texts.Share(value)))
 		} else if w.delta.Read(name, nil); !w.seat.Followed() { // the next session may have been sent it since
 			s.backend.reuse.NoteAbsent(name)
 		}

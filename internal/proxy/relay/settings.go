@@ -51,9 +51,9 @@ func (s *Session) noteSettings(st *effects.Statement, bind []byte) {
 	w, c := s.w, s.carrying()
 	noted := c.Note(st, bind)
 	if w.putBack.Note(st, w.delta.Len()); noted.Blind {
-		w.flags |= effects.Opaque
+		w.mayHaveDone(effects.Opaque)
 	}
-	if w.snapshot = w.snapshot || noted.Snapshot; noted.Commits {
+	if w.mayKeepSnapshot(noted.Snapshot); noted.Commits {
 		w.commit.Run(replay.Risk{Barrier: st.Flags&effects.Writes != 0})
 	}
 	if st.Fetches {
@@ -124,7 +124,7 @@ func (o *host) describe(c *settings.Scope) {
 
 func (o *host) Eager() *eager.Settings     { return (*Session)(o).eagerSettings() }
 func (o *host) IsAnyones(name string) bool { return (*Session)(o).isAnyones(name) }
-func (o *host) Share(value []byte) string  { return o.r.shareText(value) }
+func (o *host) Share(value []byte) string  { return o.r.texts.Share(value) }
 func (o *host) Doom(e *wire.Error)         { o.doom.Seal(e) }
 
 func (o *host) OnlyReplaces(stmts []effects.Statement) bool {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -12,21 +13,21 @@ import (
 // name. It cannot tell that of a temporary relation, or of a path that is yet to be read back.
 
 // checkShadowed refuses statements that would make a name mean either.
-func (s *Session) checkShadowed(stmts []effects.Statement) step {
+func (s *Session) checkShadowed(stmts []effects.Statement) flow.Step {
 	w, a, moved := s.w, s.class.db.Analyzer(), false
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Traits&effects.MakesSystemName != 0 && ((st.Flags|w.flags)&effects.Acquires != 0 || s.pin&session.TemporaryObjects != 0 || s.leadsTo(s.searchPath(), "pg_temp")) {
-			return refuseWith(errTemporaryNamesake)
+			return flow.RefuseWith(errTemporaryNamesake)
 		}
 		if st.Needs != 0 && (moved || w.delta.Touches(outline.IsPath)) {
 			if view := a.MayBeShadowed(w.text, s.told.Lexing); view != "" {
-				return refuseWith(errMayBeShadowed(view))
+				return flow.RefuseWith(errMayBeShadowed(view))
 			}
 		}
 		moved = moved || setsPath(st)
 	}
-	return step{}
+	return flow.Step{}
 }
 
 var errTemporaryNamesake = failure.Explained(failure.New(failure.CodeUnsupported, "a relation that may be temporary cannot have the name of this system view"),

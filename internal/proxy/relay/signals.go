@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/signals"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
@@ -28,7 +29,7 @@ func (r *Relay) flushSignals() {
 		return
 	}
 	r.world.Signal(batch, func(err error) {
-		r.now = r.world.Now()
+		r.tick()
 		senders := r.signals.Landed()
 		r.flushSignals()
 		for _, s := range senders {
@@ -38,7 +39,7 @@ func (r *Relay) flushSignals() {
 			if err != nil && !s.client.Torn() {
 				s.warn(failure.WithSeverity(wire.SeverityWarning, failure.New(failure.CodeWarning, "could not send a signal: %v", err)))
 			}
-			if s.w.wait == forReplies && s.w.flight.Pending() == 0 {
+			if s.w.wait == flow.ForReplies && s.w.flight.Pending() == 0 {
 				s.wake()
 			}
 		}

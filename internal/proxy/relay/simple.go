@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -52,8 +53,8 @@ func (s *Session) endScript() {
 
 func (s *Session) closeScript() {
 	if s.w.Script.Message()[0] == wire.Query {
-		if s.w.keepQuery(); s.w.portals.unnamed.delegated != nil {
-			s.w.portals.remove(nil)
+		if s.w.keepQuery(); s.w.portals.Unnamed().Delegated != nil {
+			s.w.portals.Remove(nil)
 		}
 		s.statements.Put("", nil)
 	}
@@ -70,39 +71,16 @@ func (s *Session) alone(st *effects.Statement) bool {
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }
 
-// awaitsOutcome reports whether the rest of a Query needs to know which sequences a piece has drawn on, or would keep it from its own values.
-func (s *Session) awaitsOutcome(piece, rest []effects.Statement) bool {
-	const far = 64 // statements, so that a long Query costs no more than its length
-	if len(s.sequences) == 0 {
-		return false
-	}
-	piece, next := piece[max(0, len(piece)-far):], &rest[0]
-	drawsUnseen := func(st effects.Statement) bool {
-		return s.mayDrawUnseen(&st) || st.Flags&effects.Defines == effects.Defines
-	}
-	// A piece is lent no value that any of its statements may change.
-	if (drawsUnseen(*next) || slices.ContainsFunc(next.Sequences, func(oid uint32) bool { return !slices.Contains(s.w.delta.Advanced, oid) })) && readsSequence(piece) {
-		return true
-	}
-	return readsSequence(rest[:1]) && len(next.Sequences) == 0 && slices.ContainsFunc(piece, drawsUnseen)
-}
-
 func (s *Session) runPiece() {
 	w := s.w
 	c := &w.Script
-	all, end := c.Query().Statements, c.Next()+1
-	if c.Sets() != nil || c.Next() == 0 && effects.GoesWhole(all) {
-		end = len(all)
-	}
-	for newRole := false; end < len(all) && !s.alone(&all[end-1]) && !s.alone(&all[end]) && !s.awaitsOutcome(all[c.Next():end], all[end:]); end++ {
-		if newRole = newRole || reuse.SetsRole(all[end-1]); newRole && all[end].TypeSchemas != nil {
-			break // see checkSchemaRights
-		}
-	}
-	stmts, last := all[c.Next():end], end == len(all)
-	if c.Sets() != nil {
-		stmts = c.Sets().Remote
-	}
+	newRole := false
+	stmts, end := c.NextPiece(func(piece, rest []effects.Statement) bool {
+		draws, latest := script.Draws{Advanced: w.delta.Advanced, Unseen: s.mayDrawUnseen, Read: readsSequence}, &piece[len(piece)-1]
+		newRole = newRole || reuse.SetsRole(*latest) // see checkSchemaRights
+		return s.alone(latest) || s.alone(&rest[0]) || len(s.sequences) > 0 && draws.AwaitsOutcome(piece, rest) || newRole && rest[0].TypeSchemas != nil
+	})
+	last := end == len(c.Query().Statements)
 	if c.Next() > 0 && c.ReadsDifferently(end, s.told.Lexing, s.reported().Lexing) {
 		s.refuse(failure.LexingChanged)
 		return
@@ -128,10 +106,15 @@ func (s *Session) runPiece() {
 	if !ok || !s.lendNeeds(stmts, nil) || !s.admitValues(plan) {
 		return
 	}
-	if s.needsWrapper(stmts, len(all) > 1, last) {
-		s.wrap(block.ForQuery)
+	if !w.inBlock() {
+		wrapping := c.Wrapping(stmts, last, w.flags, s.flagsOf)
+		if wrapping == script.Wrapped || wrapping == script.IfSession && (w.avoid.Distrusted() || startup.Undoes(&s.startup, &stmts[0]) || s.customs().NeedsMarker(stmts)) {
+			s.wrap(block.ForQuery)
+		}
 	}
-	msg, values := s.pieceMessage(c.Next(), end, s.guardedPiece(plan.Rewritten(), stmts)), s.valuesRun().NotePiece(c, stmts, s.statementText)
+	piece := c.Piece(c.Next(), end, s.guardedPiece(plan.Rewritten(), stmts), s.told.Lexing, s.rewriteToRun)
+	w.shift, w.rewritten = piece.Shift, piece.Rewritten
+	values := s.valuesRun().NotePiece(c, stmts, s.statementText)
 	w.before = risks{w.flags, w.commit.Risk()}
 	c.RunTo(end)
 	s.note(stmts)
@@ -143,8 +126,7 @@ func (s *Session) runPiece() {
 	s.noteRun(stmts, nil)
 	s.completeSetsBefore(len(stmts))
 	joined := w.flight.Implicit() && !w.inBlock()
-	e := s.forward(msg)
-	e.fx, e.values, e.lock = stmts, values, lock
+	s.forward(piece.Message).wants(want{fx: stmts, values: values, lock: lock})
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.
@@ -174,59 +156,4 @@ func (s *Session) runPiece() {
 		s.sendEpilogue()
 		s.endSegment()
 	}
-}
-
-// needsWrapper reports whether a piece outside a block must run in one of the
-// proxy's making, so that a marker, or the next piece, can join its transaction.
-func (s *Session) needsWrapper(stmts []effects.Statement, several, last bool) bool {
-	w := s.w
-	if w.inBlock() {
-		return false
-	}
-	flags := w.flags
-	for i := range stmts {
-		flags |= s.flagsOf(&stmts[i])
-	}
-	st := &stmts[0]
-	switch {
-	case st.Kind == effects.Savepoint, st.Kind == effects.Release, st.Kind == effects.RollbackTo:
-		return false // it fails, as it should
-	case !last, several && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
-		return true
-	case st.Kind == effects.DiscardAll, st.Kind == effects.PrepareTransaction,
-		!several && (s.flagsOf(st)&effects.OwnTransaction != 0 || failsOutsideBlock(w.Script.Query())), // even behind an Execute with no Sync
-		w.flags&markable == 0 && flags&(effects.OwnTransaction|effects.NeedsBlock) != 0:
-		return false
-	}
-	return flags&markable != 0 || w.avoid.Distrusted() || startup.Undoes(&s.startup, st) || s.customs().NeedsMarker(stmts)
-}
-
-// failsOutsideBlock reports whether a Query's one statement is LOCK, or DECLARE without HOLD. The others that need a block only warn.
-func failsOutsideBlock(q *effects.Query) bool {
-	flags := q.Statements[0].Flags
-	return flags&effects.NeedsBlock != 0 && flags&effects.Unparsed == 0 && (startsWith(q, "lock") || startsWith(q, "declare"))
-}
-
-// pieceMessage returns the message that runs the statements from start to end. kept, if any, takes the place of their text.
-func (s *Session) pieceMessage(start, end int, kept []byte) []byte {
-	w := s.w
-	c := &w.Script
-	w.shift, w.rewritten = 0, nil
-	if c.Message()[0] != wire.Query {
-		return c.Message()
-	}
-	if c.Sets() != nil {
-		return c.Sets().Message
-	}
-	text, stmts := c.PieceText(start, end, s.told.Lexing), c.Query().Statements[start:end]
-	w.shift = c.Shift(start)
-	if kept != nil {
-		text = kept
-	}
-	if w.rewritten = s.rewriteToRun(text, stmts); w.rewritten != nil {
-		text = w.rewritten.Text
-	} else if kept == nil && len(text) == len(c.Text()) {
-		return c.Message()
-	}
-	return wire.AppendText(nil, wire.Query, text)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 	"holdfast/internal/tools/testkit/seeded"
@@ -151,7 +152,7 @@ func (a *application) answered(status byte, told verdicts) {
 		if n, _ := strconv.ParseUint(a.row, 10, 64); control.LSN(n) < a.acknowledged || control.LSN(n) > a.w.safe {
 			t.Fatalf("read %d commits; %d were acknowledged before, and %d are safe", n, a.acknowledged, a.w.safe)
 		}
-	case text == readMany && a.size != holdBack*2/3*3:
+	case text == readMany && a.size != pacing.HoldBack*2/3*3:
 		t.Fatalf("got %d bytes of a result", a.size)
 	}
 	if inBlock := len(a.plan) > 0; inBlock != (status != wire.Idle) && (text != "commit" && text != "rollback" || a.problem == "") {

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/script"
@@ -63,7 +64,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 		text, source = rewritten.Text, bytes.Clone(text)
 	}
 	types := draft.Types
-	if !s.staysPut(text) {
+	if !s.w.staysPut(text) {
 		both := slices.Concat(text, types)
 		text, types = both[:len(text):len(text)], both[len(text):]
 	}
@@ -79,8 +80,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	context := st.Parsed.ParseHash + s.eagerSettings().Context
 	if s.w.delta.Touches(outline.AffectsParsing) || s.mayHaveOwnObjects() || len(q.Statements) == 1 && q.Statements[0].Kind == effects.Execute ||
 		s.readsClockWhenParsed(st) {
-		s.r.serial++
-		context += s.r.serial // what it means cannot be told from here, so it is not shared
+		context += s.r.tokens.Serial() // what it means cannot be told from here, so it is not shared
 	} else if st.Loose = parsed && len(q.Statements) == 1 && !embeds(q); st.Loose {
 		context -= s.immaterial(st)
 	}
@@ -159,8 +159,7 @@ func (s *Session) prepare(st *session.Statement, role exchange.Role) {
 		}
 	}
 	if s.parseAs(name, st, role); described {
-		e := s.send(s.r.named(wire.Describe, 'S', name), exchange.Support)
-		e.reads, e.st, e.name = exchange.StatementShape, st, name
+		s.send(s.r.scratch.Named(wire.Describe, 'S', name), exchange.Support).wants(want{reads: exchange.StatementShape, st: st, name: name})
 	}
 }
 
@@ -188,12 +187,12 @@ func (s *Session) parseAs(name string, st *session.Statement, role exchange.Role
 	if text := parsedText(st); st.SQL && text == nil {
 		e = s.run(session.Own(string(st.Text)), role)
 	} else {
-		head := wire.EndBefore(wire.AppendString(wire.Begin(s.r.scratch[:0], wire.Parse), name), len(text)+1+len(st.Types))
+		head := wire.EndBefore(wire.AppendString(wire.Begin(s.r.scratch.Empty(), wire.Parse), name), len(text)+1+len(st.Types))
 		m := append(append(head, 0), st.Types...)
 		e = s.sendAround(head, text, m[len(head):], role)
-		s.r.scratch = small(m)
+		s.r.scratch.Keep(small(m))
 	}
-	e.st, e.name = st, name
+	e.wants(want{st: st, name: name})
 	for _, name := range swapped {
 		s.run(setbatch.SQLCopy, exchange.Support, []byte(name), []byte(setbatch.KeptPrefix+name))
 	}
@@ -378,7 +377,7 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	st := &stmts[0]
 	target := s.statements.Get([]byte(st.Name))
 	switch {
-	case reserved([]byte(st.Name)):
+	case frontend.Reserved([]byte(st.Name)):
 		s.refuse(failure.Reserved(st.Name))
 		return false
 	case st.Kind == effects.Prepare && target == nil && !s.mayDefine():
@@ -399,7 +398,7 @@ func (s *Session) executes(st *effects.Statement) []effects.Statement {
 	if target == nil || len(target.Query.Statements) != 1 {
 		return nil
 	}
-	if body := bodyOf(target.Query).Statements; target.SQL || target.Query.Statements[0].Kind == effects.Plain {
+	if body := frontend.BodyOf(target.Query).Statements; target.SQL || target.Query.Statements[0].Kind == effects.Plain {
 		return body
 	}
 	return script.UnknownCall.Statements
@@ -435,11 +434,9 @@ func (s *Session) definedBySQL(name string) {
 	} else {
 		st.Text, st.Source, st.Query = w.executing.Text, w.executing.Source, w.executing.Query
 	}
-	e := b.queue.At(b.queue.Len() - 1)
-	e.st, e.name = st, name
+	b.queue.At(b.queue.Len()-1).defines(name, st)
 	s.statements.Put(name, st)
 	s.keepUnderOwnName(name, st)
-	e = s.send(s.r.named(wire.Describe, 'S', name), exchange.Support) // for pg_prepared_statements
-	e.reads, e.st, e.name = exchange.StatementShape, st, name
+	s.send(s.r.scratch.Named(wire.Describe, 'S', name), exchange.Support).wants(want{reads: exchange.StatementShape, st: st, name: name}) // for pg_prepared_statements
 	s.noteParsing(st)
 }

@@ -125,7 +125,7 @@ func (r *Relay) dial(n *pool.Node) {
 // DialFailed says that the backend could not be opened.
 func (b *Backend) DialFailed(err error) {
 	r, c := b.r, b.class
-	r.now = r.world.Now()
+	r.tick()
 	current := b.State == pool.Dialing
 	if b.enter(pool.Gone); !current {
 		return

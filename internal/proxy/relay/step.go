@@ -1,63 +1,52 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/reuse"
-	"holdfast/internal/shared/wire"
 )
-
-// A step is what a check says must happen before statements are sent. Checks only answer, and take acts.
-type step struct {
-	kind  stepKind
-	until wait        // of a wait
-	needs reuse.Needs // that a restart adds to the transaction's
-	err   *wire.Error // of a refusal
-}
-
-type stepKind uint8
-
-const (
-	proceed stepKind = iota
-	waitFor
-	restart          // on another backend
-	restartAsWrite   // at once, on the primary
-	restartUnstacked // at once, on a backend of its own
-	refuse           // the statement
-	giveUp           // the transaction
-)
-
-func waitUntil(event wait) step         { return step{kind: waitFor, until: event} }
-func restartWith(more reuse.Needs) step { return step{kind: restart, needs: more} }
-func refuseWith(e *wire.Error) step     { return step{kind: refuse, err: e} }
-func giveUpWith(e *wire.Error) step     { return step{kind: giveUp, err: e} }
 
 // take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
-func (s *Session) take(next step) bool {
-	switch next.kind {
-	case proceed:
+func (s *Session) take(next flow.Step) bool {
+	switch next.Kind {
+	case flow.Proceed:
 		return true
-	case waitFor:
-		if next.until == forReplies {
+	case flow.WaitFor:
+		if next.Until == flow.ForReplies {
 			return s.caughtUp()
 		}
-		s.park(next.until)
-	case restart:
-		s.restart(next.needs)
-	case restartAsWrite:
+		s.park(next.Until)
+	case flow.WaitAtGate:
+		s.waitAtGate()
+	case flow.FindBackend:
+		s.route()
+	case flow.FinishRow:
+		if (s.w.out.Offered() || s.deliverAhead()) && s.client.Torn() {
+			s.awaitProof()
+		}
+	case flow.Compare:
+		if w := s.w; s.caughtUp() && s.mayAnswer() && s.deliverAhead() && w.journal.Verifying() {
+			s.diverged()
+		}
+	case flow.Raise:
+		s.raise(next.Err)
+	case flow.Restart:
+		s.restart(next.Needs)
+	case flow.RestartAsWrite:
 		s.w.avoid.Note(placing.Misjudged)
 		s.rerunAlone()
-	case restartUnstacked:
+	case flow.RestartUnstacked:
 		s.w.avoid.Note(placing.Unfit)
 		s.rerun()
-	case refuse:
-		s.refuse(next.err)
-	case giveUp:
-		s.fail(next.err)
+	case flow.Refuse:
+		s.refuse(next.Err)
+	case flow.GiveUp:
+		s.fail(next.Err)
 	}
 	return false
 }
 
-// restart has the transaction begin again, on a backend that meets more reuse.Needs.
+// restart has the transaction begin again, on a backend that meets more needs.
 func (s *Session) restart(more reuse.Needs) {
 	w := s.w
 	w.doubts.ForeseeAgain()

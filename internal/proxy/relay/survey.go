@@ -17,7 +17,7 @@ func (s *Session) survey() bool {
 		w.shape = s.class.Shape(key)
 	}
 	req := placing.Request{
-		First: w.first, Input: w.unread(), InBlock: w.HasBlock(), HasPortals: !w.portals.empty(), MayBeRead: s.told != nil && s.hub == nil,
+		First: w.first, Input: w.unread(), InBlock: w.HasBlock(), HasPortals: !w.portals.Empty(), MayBeRead: s.told != nil && s.hub == nil,
 		MayFormTrain: r.cfg.ReplicaReads && w.singly.Over() && w.proof.Ticket() == 0 && !w.history.Recovered(), StackDepth: r.cfg.StackDepth,
 	}
 	if w.Script.Active() {

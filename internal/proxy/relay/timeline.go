@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"holdfast/internal/proxy/relay/flow"
+)
 
 // tendTimeline is part of the sweep.
 func (r *Relay) tendTimeline() {
@@ -9,7 +13,7 @@ func (r *Relay) tendTimeline() {
 	}
 	var oldest time.Duration
 	for _, s := range r.active {
-		if w := s.w; w.clock.Began() != 0 && (w.wait == forPrimary || w.wait == forBackend || w.wait == forVerdict) {
+		if w := s.w; w.clock.Began() != 0 && (w.wait == flow.ForPrimary || w.wait == flow.ForBackend || w.wait == flow.ForVerdict) {
 			oldest = max(oldest, r.now-w.clock.Began())
 		}
 	}

@@ -14,7 +14,7 @@ func (s *Session) joinNext(sync []byte) bool {
 	s.r.counters.Stacked++
 	w.Consume(len(sync))
 	w.train.Join()
-	w.portals = portals{}
+	w.portals.Clear()
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 	"holdfast/internal/tools/testkit/seeded"
@@ -116,7 +117,7 @@ func TestAReadDoesNotInheritTheTicketOfTheRequestBefore(t *testing.T) {
 				w.turn(0.9)
 			}
 			send(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
-			if s := p.session; s.w != nil && !s.w.started && s.w.proof.Ticket() != 0 && s.w.wait == forFresh {
+			if s := p.session; s.w != nil && !s.w.started && s.w.proof.Ticket() != 0 && s.w.wait == flow.ForFresh {
 				answeredEarly, s.w.stalled = answeredEarly+1, true
 				s.wake()
 			}

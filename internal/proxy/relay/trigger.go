@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/session"
 )
@@ -20,12 +21,11 @@ var errTooManyLogins = failure.Explained(failure.New(failure.CodeTooMany, "too m
 func (s *Session) takePrivateClass() bool {
 	r, shared := s.r, s.class
 	if !s.mayPin() {
-		s.park(forPin)
+		s.park(flow.ForPin)
 		return false
 	}
 	who := shared.Identity
-	r.serial++
-	who.Profile += "/" + strconv.FormatUint(r.serial, 10)
+	who.Profile += "/" + strconv.FormatUint(r.tokens.Serial(), 10)
 	c := r.newClass(who)
 	c.logins.SetApart(&shared.logins, &s.startup)
 	c.sessions++

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/shared/wire"
 )
 
@@ -211,7 +212,7 @@ func TestKillStopsAWriteThatIsRunning(t *testing.T) {
 func TestNoCommitIsSentWhileTheClientHasPartOfARow(t *testing.T) {
 	w := newSimulation(t, 1, 2)
 	c, torn := w.doomed(), false
-	w.relay.tight = true // so that no row is held whole
+	w.relay.memory.Collected(2, 1, func() []memory.Weight[*Session] { return nil }, nil) // so that no row is held whole
 	c.s.Receive(simpleQuery(readMany + "; commit"))
 	s := w.servers[len(w.servers)-1]
 	s.runUntil(func() bool { return len(s.out) == 0 })
@@ -257,8 +258,8 @@ func TestAReadThatWasTooEarlyNeedsNoJournal(t *testing.T) {
 
 func TestOneTokenGivesAwayNoPartOfAnother(t *testing.T) {
 	r := newSimulation(t, 1, 2).relay
-	first, second := string(r.appendSecret(nil, 1)), string(r.appendSecret(nil, 2))
-	if w := len(first) / 2; first[:w] == second[:w] || first[w:] == second[w:] || first != string(r.appendSecret(nil, 1)) {
+	first, second := string(r.tokens.AppendSecret(nil, 1)), string(r.tokens.AppendSecret(nil, 2))
+	if w := len(first) / 2; first[:w] == second[:w] || first[w:] == second[w:] || first != string(r.tokens.AppendSecret(nil, 1)) {
 		t.Errorf("the tokens are %s and %s", first, second)
 	}
 }

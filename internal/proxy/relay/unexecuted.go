@@ -30,8 +30,8 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 
 // noteFetchedPortals follows a statement that may run one. What cannot be read back stays with the backend.
 func (w *work) noteFetchedPortals() {
-	for _, p := range w.portals.named {
-		if effects.AnyOf(p.query.Statements, effects.Opaque) {
+	for _, p := range w.portals.Named() {
+		if effects.AnyOf(p.Query.Statements, effects.Opaque) {
 			w.doubts.LoseTrack()
 		}
 	}

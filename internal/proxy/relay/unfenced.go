@@ -33,7 +33,7 @@ func (r *Relay) fenceLeftovers() {
 	if world, able := r.world.(Terminator); able {
 		if t := r.fences.Terminate(r.now); t != nil {
 			world.Terminate(t.Role.Identity, t.Backends, func(alive []uint32, err error) {
-				r.now = r.world.Now()
+				r.tick()
 				t.Done(alive, err, r.now+r.longWait()/4, r.log)
 			})
 		}
@@ -43,7 +43,7 @@ func (r *Relay) fenceLeftovers() {
 	}
 	for s := range r.fences.Overdue() {
 		r.world.Resolve(control.Doubt{Backend: s.Backend()}, r.longWait(), func(_ control.Verdict, err error) {
-			r.now = r.world.Now()
+			r.tick()
 			r.fences.AskedAgain(s, err == nil, r.now)
 			r.openGate()
 		})
@@ -64,7 +64,7 @@ func (s *Session) fence(doubt control.Doubt, mayCommit bool, done func(control.V
 		lost = r.fences.Strayed(doubt.Backend, s.class, s.w.clock.Due()-r.longWait())
 	}
 	r.world.Resolve(doubt, s.w.clock.Due()-r.now, func(v control.Verdict, err error) {
-		if r.now = r.world.Now(); doubt.Token != "" {
+		if r.tick(); doubt.Token != "" {
 			r.counters.LogVerdict(r.log, doubt, v, err, r.now-asked)
 		}
 		if mayCommit {

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/tenure"
@@ -86,7 +87,7 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 	} else if plan.Made() {
 		return plan, true
 	}
-	waiting := s.park(forParser)
+	waiting := s.park(flow.ForParser)
 	s.r.world.Compute(plan.Make, func(finished bool) {
 		switch {
 		case !waiting.valid():

@@ -1,5 +1,7 @@
 package relay
 
+import "holdfast/internal/proxy/relay/flow"
+
 // primaryShowsEnough reports whether the session may queue for the primary, and else parks it.
 func (s *Session) primaryShowsEnough() bool {
 	r := s.r
@@ -7,7 +9,7 @@ func (s *Session) primaryShowsEnough() bool {
 		return true
 	}
 	s.timing().BeginWait()
-	r.unshown = append(r.unshown, s.park(forPrimary))
+	r.unshown = append(r.unshown, s.park(flow.ForPrimary))
 	r.frontier.ReadTicket()
 	return false
 }

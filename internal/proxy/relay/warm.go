@@ -62,7 +62,7 @@ func (r *Relay) warmSuccessor() {
 		b.enter(pool.Busy)
 		for p := b.nextSample(); p != nil && b.warmth.HasRoom(); p = b.nextSample() {
 			b.sendAlone(b.warmth.Send(p), expect{role: exchange.Optional})
-			b.sendAlone(syncMessage, expect{role: exchange.Optional, reads: exchange.SampleEnded})
+			b.sendAlone(syncMessage, expect{role: exchange.Optional, want: want{reads: exchange.SampleEnded}})
 			b.sendAlone(warm.End, expect{role: exchange.Optional})
 			r.counters.Samples++
 		}

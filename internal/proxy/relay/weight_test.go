@@ -6,6 +6,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/session"
 )
 
@@ -13,7 +14,7 @@ func TestAnOverlongSettingNameIsRefusedAndForgotten(t *testing.T) {
 	for _, form := range []string{"select current_setting('%s', true)", "select set_config('%s', '1', false)", "set %s = 1"} {
 		w := newSimulation(t, 1, 2)
 		c := w.newClient()
-		name := "app" + strings.Repeat(".part", longestSettingName/5+1)
+		name := "app" + strings.Repeat(".part", limits.LongestSettingName/5+1)
 		w.want(form, c.query(fmt.Sprintf(form, name)), "54000")
 		w.want("the names that are kept", w.relay.readers.Len()+c.s.class.db.names.Len(), 0)
 		w.want("the next request", c.query(readCount), "")
@@ -26,8 +27,8 @@ func TestASessionWeighsWhatOnlyItsPortalsHold(t *testing.T) {
 	before := s.weight()
 	for i := range 10 {
 		st := &session.Statement{Text: make([]byte, 1<<20)}
-		s.w.portals.put(fmt.Append(nil, "a", i), portal{st: st})
-		s.w.portals.put(fmt.Append(nil, "b", i), portal{st: st})
+		s.w.portals.Put(fmt.Append(nil, "a", i), portal{Statement: st})
+		s.w.portals.Put(fmt.Append(nil, "b", i), portal{Statement: st})
 	}
 	if grown := (s.weight() - before) >> 20; grown != 10 {
 		t.Errorf("ten statements of 1 MiB weigh %d MiB", grown)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/pacing"
 	"holdfast/internal/shared/control"
 )
 
@@ -21,7 +22,7 @@ func (b *Backend) withhold(p []byte) bool {
 		}
 		b.r.withholding = append(b.r.withholding, b)
 	}
-	if b.withheld.Keep(p, holdBack, b.paused) {
+	if b.withheld.Keep(p, pacing.HoldBack, b.paused) {
 		b.pause()
 	}
 	return true

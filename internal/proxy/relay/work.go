@@ -8,13 +8,16 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/exposure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/interruption"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/portals"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/seal"
@@ -28,31 +31,10 @@ import (
 
 const keptBuffer = replay.KeptBuffer
 
-// wait is what a session is waiting for.
-type wait uint8
-
-const (
-	running     wait = iota
-	forInput         // the client's next message
-	forReplies       // everything it has sent to be answered
-	forRoom          // a socket to drain, a cancel to land, or the next turn
-	forPrimary       // a lease, a current catalog or the end of a pause
-	forFresh         // a replica to catch up
-	forBackend       // its turn in a pool
-	forPin           // room under the cap on pinned backends
-	forSafe          // the quorum to have what its server showed
-	forVerdict       // the outcome of its commit
-	forTask          // an answer of an agent's, or a newer catalog
-	forParser        // its text to be analysed off the loop
-	forHub           // its channel to be listened on
-	forDelegate      // a replica to answer a read of its block
-	forNews          // its hub to have every notification
-)
-
 // work is the state of a session that is not idle. Idle sessions have none.
 type work struct {
 	index    int // in Relay.active
-	wait     wait
+	wait     flow.Wait
 	pumping  bool
 	since    time.Duration // when the wait began
 	reprieve reprieve
@@ -65,12 +47,12 @@ type work struct {
 
 	queuing
 	cursor
-	startPortal portals // the one that the proxy had bound by itself when the transaction began, if any
-	checkpoint  cursor  // where the transaction began
+	startPortal portalSet // the one that the proxy had bound by itself when the transaction began, if any
+	checkpoint  cursor    // where the transaction began
 	txn
 	attempt
 
-	portals   portals
+	portals   portalSet
 	lost      block.Loss
 	oversized *wire.Error         // why the latest message that was dropped was too large
 	params    *session.Parameters // to report with the next ReadyForQuery
@@ -81,6 +63,11 @@ type work struct {
 
 // cursor is a place in the conversation with the client.
 type cursor = dialogue.Place
+
+type (
+	portal    = portals.Portal[cursors.Answer]
+	portalSet = portals.Set[cursors.Answer]
+)
 
 // txn is what holds for a transaction across all attempts to run it.
 type txn struct {
@@ -108,10 +95,10 @@ type txn struct {
 // attempt is what holds for one run of a transaction on one backend.
 type attempt struct {
 	routing
-	train placing.Train
-	pipeline
-	doubts custom.Doubts
-	proof  proof.Read
+	train    placing.Train
+	pipeline block.Pipeline
+	doubts   custom.Doubts
+	proof    proof.Read
 	quarantine
 	reads    blockread.Block
 	delegate *delegate // nil until a replica is first asked for one of those
@@ -134,7 +121,7 @@ type attempt struct {
 	cutShort      bool // by a timeout or a cancel
 	backendBlock  block.Backend
 	backendStatus byte
-	own           ownStatements
+	own           exchange.Errands
 
 	flags         effects.Flags // of all its statements
 	before        risks         // as they were before the latest Query
@@ -181,7 +168,7 @@ func (s *Session) activate() {
 	}
 	delete(r.expiring, s)
 	w := s.w
-	w.index, w.wait, w.cursor = len(r.active), forInput, dialogue.Start()
+	w.index, w.wait, w.cursor = len(r.active), flow.ForInput, dialogue.Start()
 	r.active = append(r.active, s)
 }
 
@@ -232,17 +219,17 @@ func wakeAll(list *[]waiter) {
 	waiting := *list
 	*list = nil
 	for _, w := range waiting {
-		w.s.r.now = w.s.r.world.Now()
+		w.s.r.tick()
 		w.wake()
 	}
 }
 
 // park stops the session until it is woken.
-func (s *Session) park(why wait) waiter {
+func (s *Session) park(why flow.Wait) waiter {
 	s.serial++
 	s.w.request.Cancel()
 	s.w.wait, s.w.since = why, s.r.now
-	if why <= forRoom && !s.w.journal.Verifying() {
+	if why.IsUnlimited() && !s.w.journal.Verifying() {
 		s.w.clock.EndWait() // the server's and the client's time is not limited, and the next wait gets what the earlier ones have left
 	}
 	return waiter{s, s.serial}
@@ -252,9 +239,28 @@ func (s *Session) park(why wait) waiter {
 func (s *Session) wake() {
 	s.serial++
 	s.w.request.Cancel()
-	s.w.wait = running
+	s.w.wait = flow.Running
 	s.pump()
 }
 
 // backdateWait follows park, if that only goes on with a wait that began earlier.
 func (w *work) backdateWait(since time.Duration) { w.since = since }
+
+// mayHaveDone adds to the attempt's effects, and ruleOut takes back those that it has been shown not to have.
+func (w *work) mayHaveDone(flags effects.Flags) { w.flags |= flags }
+func (w *work) ruleOut(flags effects.Flags)     { w.flags &^= flags }
+
+// mayKeepSnapshot follows a statement that may choose the isolation level, and says whether that could be above read committed.
+func (w *work) mayKeepSnapshot(could bool) { w.snapshot = w.snapshot || could }
+
+// forgetAttempt goes back to where the transaction began.
+func (w *work) forgetAttempt() { w.cursor, w.attempt = w.checkpoint, attempt{} }
+
+// forgetTransaction follows one that is over, or of which nothing is known any more.
+func (w *work) forgetTransaction() { w.txn, w.attempt = txn{}, attempt{} }
+
+// standAt is for a conversation that goes on where the client takes it to be, with no replay.
+func (w *work) standAt(known *cursor) { w.cursor = *known }
+
+// forgetRoute has the next statement choose its server afresh.
+func (w *work) forgetRoute() { w.routing = routing{} }

@@ -301,7 +301,7 @@ func (w *simulation) checkAtRest() {
 		w.turn(1)
 		w.now += 400 * time.Millisecond
 	}
-	if left := []int{len(r.active), len(r.backends), r.journals.Bytes, r.pinned, r.sched.Wanted(), r.large, len(r.hubs)}; slices.Max(left) != 0 || slices.Min(left) != 0 {
+	if left := []int{len(r.active), len(r.backends), r.journals.Bytes, r.pinned, r.sched.Wanted(), r.memory.Promised(), len(r.hubs)}; slices.Max(left) != 0 || slices.Min(left) != 0 {
 		w.t.Fatalf("left at rest: %v", left)
 	}
 }

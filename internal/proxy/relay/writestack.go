@@ -34,7 +34,7 @@ func (r *Relay) stackWrites(s *Session, b *Backend) {
 // limitTime comes ahead of the first message of a write that leads, and after any loan.
 func (s *Session) limitTime(stmts []effects.Statement) {
 	if s.w.seat.Limit(stmts) {
-		s.run(sqlLimitTime, exchange.Support).reads = exchange.TimeLimited
+		s.run(sqlLimitTime, exchange.Support).readAs(exchange.TimeLimited)
 	}
 }
 
@@ -44,7 +44,7 @@ func (s *Session) limitTime(stmts []effects.Statement) {
 func (s *Session) secureCommit() {
 	s.run(sqlLiftLimit, exchange.Closing)
 	s.send(syncMessage, exchange.Closing)
-	s.send(closeOwnPortal, exchange.Closing)
+	s.send(exchange.CloseOwnPortal, exchange.Closing)
 }
 
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.

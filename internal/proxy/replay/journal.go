@@ -77,6 +77,15 @@ func (j *Journal) TakeCopy(p []byte, unread int, l *Ledger, caps Caps) int {
 // BeginCopy keeps a COPY out of the buffer of the last, which may hold the statements between them.
 func (j *Journal) BeginCopy() { j.bulk = nil }
 
+// MoveTo copies the input into an empty buffer that has more room.
+func (j *Journal) MoveTo(buffer []byte) { j.In = append(buffer, j.In...) }
+
+// Replace puts a message in the place of n bytes of the input.
+func (j *Journal) Replace(at, n int, msg []byte) { j.In = slices.Concat(j.In[:at], msg, j.In[at+n:]) }
+
+// EndWith cuts the input at a place, and adds a last message.
+func (j *Journal) EndWith(at int, msg []byte) { j.In = append(j.In[:at:at], msg...) }
+
 // Borrowed reports whether the input is in memory that another session will be given.
 func (j *Journal) Borrowed() bool { return j.room != nil }
 

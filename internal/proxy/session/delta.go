@@ -288,3 +288,6 @@ func (d *Delta) LoseSequences(in *Sequences, earlier []uint32, safe bool) {
 		}
 	}
 }
+
+// DiscardSequences follows a DISCARD SEQUENCES, which no rollback undoes.
+func (d *Delta) DiscardSequences() { d.Advanced = nil }

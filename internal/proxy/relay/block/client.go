@@ -17,6 +17,11 @@ type Begin struct {
 // Plain is BEGIN without options.
 var Plain = Begin{session.Own("BEGIN"), &effects.Statement{Kind: effects.Begin}}
 
+// Ends reports whether a statement is COMMIT or ROLLBACK.
+func Ends(st *effects.Statement) bool {
+	return st.Kind == effects.Commit || st.Kind == effects.Rollback
+}
+
 // Client is where a client stands, if everything sent so far succeeds. A copy keeps its own state.
 type Client struct {
 	status    byte // for the next ReadyForQuery

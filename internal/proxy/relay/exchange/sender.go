@@ -27,6 +27,3 @@ func JSON(v any) []byte {
 	data, _ := json.Marshal(v)
 	return data
 }
-
-// OwnPortal is the one in which the proxy's own statements run.
-const OwnPortal = session.ReservedPrefix + "portal"

@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"time"
 
-	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/control"
 )
 
@@ -51,8 +51,8 @@ type Counters struct {
 
 	InDoubt, DoubtCommitted, DoubtAborted, DoubtUnknown uint64
 
-	Errors   map[string]uint64 // of the proxy's own, by SQLSTATE
-	Failures map[Failure]uint64
+	Errors   failure.Counts[string] // of the proxy's own, by SQLSTATE
+	Failures failure.Counts[failure.Kind]
 	Latency  Histogram // of requests
 }
 
@@ -69,12 +69,6 @@ type Histogram struct {
 func (h *Histogram) Add(d time.Duration) {
 	h.Buckets[min(bits.Len64(uint64(max(d-1, 0)/FirstBucket)), len(h.Buckets)-1)]++
 	h.Sum += d
-}
-
-// Failure is a kind of 40001, 08007 or ended session that the proxy causes.
-type Failure struct {
-	Code  string
-	Cause replay.Cause
 }
 
 // Copy returns counters that share nothing with these.

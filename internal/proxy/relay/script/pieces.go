@@ -23,14 +23,6 @@ func (c *Script) PieceText(start, end int, lexing effects.Lexing) []byte {
 	return c.Text()[from:c.spans[end-1].End]
 }
 
-// Shift follows PieceText, and counts the characters of the Query that precede the piece.
-func (c *Script) Shift(start int) int {
-	if start == 0 {
-		return 0
-	}
-	return c.charactersBefore(c.spans[start].Start)
-}
-
 // charactersBefore takes the offset of a statement. It counts on from the last, since there may be very many.
 func (c *Script) charactersBefore(offset int) int {
 	if offset < c.counted {

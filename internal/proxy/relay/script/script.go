@@ -5,7 +5,6 @@ package script
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
@@ -144,13 +143,4 @@ func (c *Script) LooksUp() bool {
 // Contains reports whether it is a Query with that in its text.
 func (c *Script) Contains(part []byte) bool {
 	return c.msg[0] == wire.Query && bytes.Contains(c.Text(), part)
-}
-
-// PoolReset is the Query with which asyncpg's pool takes a connection back.
-const PoolReset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;"
-
-// IsPoolReset reports whether it is that, and none of it has run.
-func (c *Script) IsPoolReset() bool {
-	return c.active && !c.stopped && c.next == 0 && c.malformed == nil && c.msg[0] == wire.Query &&
-		len(c.Text()) < 2*len(PoolReset) && strings.EqualFold(strings.Join(strings.Fields(string(c.Text())), " "), PoolReset)
 }

@@ -1,0 +1,46 @@
+// Package config has the settings of a relay, so that its packages can be given them.
+package config
+
+import (
+	"time"
+
+	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/memory"
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/control"
+)
+
+// Config is the relay's settings. Sizes are in bytes.
+type Config struct {
+	Proxy     uint32            // see control.ProxyNumber; it must never change
+	AuthorKey control.AuthorKey // nor must this
+
+	DrawPID func(n uint32) uint32 // in place of rand.Uint32N, for a simulation that must repeat; or nil
+
+	Zone                string // whose replicas are preferred, if any
+	ReplicaReads        bool
+	BlockReads          bool
+	RetakeUnprovenLocks bool
+	SessionConsistency  bool          // a read need only see its own session's commits
+	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read
+	StackDepth          int           // reads, or writes, that may share a backend at once
+
+	Hold         time.Duration // the longest wait for a primary
+	QueueTimeout time.Duration // the longest wait for a backend
+
+	Quotas pool.Rules // a session has the first that matches
+
+	MaxClients        int
+	MaxMessage        int
+	MaxSettings       int // in one session
+	MaxStatements     int // in one session
+	BackendStatements int // prepared on one backend
+	MaxJournal        int // for one transaction
+	MaxJournals       int // for all together
+	MaxMemory         int
+}
+
+// JournalCaps bounds the input that is kept for replays.
+func (c *Config) JournalCaps() replay.Caps {
+	return replay.Caps{Each: c.MaxJournal, All: min(c.MaxJournals, memory.ForJournals(c.MaxMemory))}
+}

@@ -1,0 +1,82 @@
+// Package flow names what a session may be waiting for, and the steps with which checks answer.
+// A check only says what must happen before statements or a commit are sent. The relay carries that out, and then asks
+// every check again from the start, so each must bear repeating.
+package flow
+
+import (
+	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/shared/wire"
+)
+
+// Wait is what a session is waiting for.
+type Wait uint8
+
+const (
+	Running     Wait = iota
+	ForInput         // the client's next message
+	ForReplies       // everything it has sent to be answered
+	ForRoom          // a socket to drain, a cancel to land, or the next turn
+	ForPrimary       // a lease, a current catalog or the end of a pause
+	ForFresh         // a replica to catch up
+	ForBackend       // its turn in a pool
+	ForPin           // room under the cap on pinned backends
+	ForSafe          // the quorum to have what its server showed
+	ForVerdict       // the outcome of its commit
+	ForTask          // an answer of an agent's, or a newer catalog
+	ForParser        // its text to be analysed off the loop
+	ForHub           // its channel to be listened on
+	ForDelegate      // a replica to answer a read of its block
+	ForNews          // its hub to have every notification
+)
+
+// IsUnlimited reports whether the wait is for the server or the client, whose time counts against no deadline.
+func (w Wait) IsUnlimited() bool { return w <= ForRoom }
+
+// Step is a check's answer. The zero value is to proceed.
+type Step struct {
+	Kind  Kind
+	Until Wait        // of WaitFor
+	Needs reuse.Needs // that a Restart adds to the transaction's
+	Err   *wire.Error // of Raise, Refuse and GiveUp
+}
+
+// Kind is what a step asks for.
+type Kind uint8
+
+const (
+	Proceed Kind = iota
+	WaitFor
+	WaitAtGate       // for a primary, a catalog or the end of a pause, without a backend that it can spare
+	FindBackend      // it has none
+	FinishRow        // its client has part of one, and could not be given an error
+	Compare          // a replay's output with what the client has seen
+	Restart          // on another backend
+	RestartAsWrite   // at once, on the primary
+	RestartUnstacked // at once, on a backend of its own
+	Raise            // an error for a request that no backend is working on
+	Refuse           // the statement, after the replies to earlier ones
+	GiveUp           // the transaction
+)
+
+func WaitUntil(event Wait) Step         { return Step{Kind: WaitFor, Until: event} }
+func RestartWith(more reuse.Needs) Step { return Step{Kind: Restart, Needs: more} }
+
+// RaiseWith, RefuseWith and GiveUpWith proceed if e is nil.
+func RaiseWith(e *wire.Error) Step  { return failWith(Raise, e) }
+func RefuseWith(e *wire.Error) Step { return failWith(Refuse, e) }
+func GiveUpWith(e *wire.Error) Step { return failWith(GiveUp, e) }
+
+func failWith(kind Kind, e *wire.Error) Step {
+	if e == nil {
+		return Step{}
+	}
+	return Step{Kind: kind, Err: e}
+}
+
+// If returns a step of that kind if it is needed.
+func If(needed bool, kind Kind) Step {
+	if !needed {
+		return Step{}
+	}
+	return Step{Kind: kind}
+}
