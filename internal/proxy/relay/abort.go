@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -19,12 +20,8 @@ import (
 // rewind runs the transaction again from its start, if it still has that.
 func (s *Session) rewind() {
 	w := s.w
-	if w.journal.Dropped() {
-		s.failFrozen(failure.NotReplayed(replay.JournalFull))
-		return
-	}
-	if cause := w.basis.LockRefusal(); cause != "" {
-		s.failFrozen(failure.NotReplayed(cause))
+	if bar := ruling.RewindBar(&w.journal, &w.basis); bar != nil {
+		s.failFrozen(bar)
 		return
 	}
 	s.reset()
@@ -116,9 +113,6 @@ func (s *Session) fail(e *wire.Error) {
 	}
 }
 
-// errStatementsLost follows an 08007, whose client may take all of its request to have run.
-var errStatementsLost = failure.StateLost(replay.SessionSettings, "the prepared statements that its last request may have changed")
-
 func (s *Session) failFrozen(e *wire.Error) {
 	w := s.w
 	if !w.HasBlock() {
@@ -128,14 +122,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if told.Code == failure.CodeOutcomeUnknown {
 		s.seen.SawPrimary(&s.r.frontier) // the client's next read may be to find out
 	}
-	if e.Severity == wire.SeverityFatal && told != e {
-		s.doom.Seal(e)
-		e = told
-	}
-	if s.told == nil && e.Code == failure.CodeSerialization {
-		e = failure.NoPrimary // a login has no transaction to run again
-	}
-	if s.told == nil || s.client.Torn() || e.Severity == wire.SeverityFatal {
+	f := ruling.Fail(e, told, s.told != nil, s.client.Torn())
+	s.doom.Seal(f.Doom)
+	if e = f.Error; f.Ends {
 		s.end(e)
 		return
 	}
@@ -143,7 +132,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 		s.doom.Seal(cmp.Or(s.lostState(), leftover.Lost(session.AdvisoryLocks)))
 	}
 	if e.Code == failure.CodeOutcomeUnknown && s.statements.ChangedBySQL(len(w.frozen.Known())) {
-		s.doom.Add(errStatementsLost)
+		s.doom.Add(ruling.ErrStatementsLost)
 	}
 	if w.commit.Phase() != replay.Proven {
 		s.undoDiscard()

@@ -120,13 +120,8 @@ func (s *Session) settleReplay(inTime bool) {
 // firstRun returns the queries of an attempt that is lost, or nil unless they tell all that it has locked.
 func (s *Session) firstRun() (queries []*effects.Query) {
 	w := s.w
-	if !s.keepsToRows() || len(w.relied) >= mostRelied/2 {
+	if !s.keepsToRows() || len(w.relied) >= mostRelied/2 || replayqueue.CallsFunction(w.journal.In) {
 		return nil
-	}
-	for msg := range wire.Messages(w.journal.In) {
-		if msg[0] == wire.FunctionCall { // as for a large object
-			return nil
-		}
 	}
 	for _, on := range w.relied {
 		if s.class.db.Analyzer().ChangedSince(on.query, on.version) {

@@ -104,7 +104,7 @@ func (s *Session) judgeInherited(h *takeover.Heir, waiting waiter) {
 			return
 		}
 		if h.Debts.SetBack { // no rollback undoes it
-			s.announceInherited(&h.Debts, func() {})
+			s.class.db.Publish(h.Debts.Announcement(s.class.hasOIDs()), func() {})
 		}
 		finish()
 	}

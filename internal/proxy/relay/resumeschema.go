@@ -2,7 +2,6 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/takeover"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
@@ -27,11 +26,6 @@ func (s *Session) noteSchemaDebts(o *takeover.End) {
 		d.Texts, d.Names = append(d.Texts, string(on.text)), append(d.Names, on.query.Names()...)
 	}
 	d.Met = true
-}
-
-// announceInherited stands for publishedSchema and publishedSetval. The dead worker may not have known yet what had changed.
-func (s *Session) announceInherited(d *takeover.SchemaDebts, done func()) {
-	s.class.db.Publish(control.SchemaChange{Changes: effects.Changes{All: d.Changed}, Setval: d.SetBack && s.class.hasOIDs()}, done)
 }
 
 // paySchemaDebts is for a transaction that has committed. done is not called if the session has stopped waiting.
@@ -62,7 +56,7 @@ func (s *Session) paySchemaDebts(h *takeover.Heir, waiting waiter, done func()) 
 		}
 	}
 	if d.Changed || d.SetBack {
-		s.announceInherited(d, step)
+		s.class.db.Publish(d.Announcement(s.class.hasOIDs()), step)
 	} else {
 		step()
 	}

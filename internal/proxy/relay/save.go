@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/reported"
+	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -243,7 +244,7 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 	case lost != nil:
 		return lost
 	case !replied && s.statements.ChangedBySQL(w.out.Told):
-		return errStatementsLost
+		return ruling.ErrStatementsLost
 	case w.check != 0 && slices.ContainsFunc(w.relied, s.class.db.mayHaveChanged): // last, since a successor may lift it
 		return errLostToDefinition
 	}

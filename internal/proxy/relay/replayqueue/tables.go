@@ -3,10 +3,21 @@ package replayqueue
 import (
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
 )
 
 // When replays take long, the primary's agent asks which tables they use, and lets the fleet go on with all others.
 // A transaction that keeps to those can neither take a replay's lock nor change what it reads.
+
+// CallsFunction reports whether input has a FunctionCall, as for a large object. No analysis names the tables of that.
+func CallsFunction(in []byte) bool {
+	for msg := range wire.Messages(in) {
+		if msg[0] == wire.FunctionCall {
+			return true
+		}
+	}
+	return false
+}
 
 // Tables returns nil if other work must go on waiting, as when it could take the backend that a replay needs.
 func (q *Queue[R]) Tables(epoch uint64, standing func(R) Standing) *control.ReplayTables {

@@ -273,6 +273,11 @@ type SchemaDebts struct {
 	Texts, Names []string // of those, and what they depend on
 }
 
+// Announcement is what the fleet is to hear. The dead worker may not have known yet what had changed. hasOIDs says that the server's sequences have those.
+func (d *SchemaDebts) Announcement(hasOIDs bool) control.SchemaChange {
+	return control.SchemaChange{Changes: effects.Changes{All: d.Changed}, Setval: d.SetBack && hasOIDs}
+}
+
 func (d *SchemaDebts) append(dst []byte) []byte {
 	if d.Met {
 		dst = checkpoint.AppendTexts(checkpoint.AppendTexts(dst, d.Texts), d.Names)
