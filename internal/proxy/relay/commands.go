@@ -291,7 +291,7 @@ func (s *Session) executed(e *expect) {
 		return
 	}
 	w, st := s.w, &e.fx[0]
-	if s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort); st.SetsSure && st.Kind != effects.Prepare {
+	if s.noteMade(e, st); st.SetsSure && st.Kind != effects.Prepare {
 		s.customs().ProveSets(st, int(e.changes))
 	}
 	s.completeSetsBefore(len(e.fx) - 1)

@@ -132,7 +132,7 @@ func (s *Session) mark() {
 	async := r.frontier.Latest.AsyncBelow != 0 && s.leavesNothing()
 	if (!async || r.frontier.LogFallsBehind()) && (w.flight.Asked() > 0 || w.delta.Any(session.Assigned)) {
 		if !late || !w.sets.TriggersMaySet() {
-			s.carrying().ReadSettings(exchange.Closing)
+			s.readSettings(exchange.Closing)
 		}
 		s.flush()
 	} else if b := s.backend; !async && b.checks.Pending(w.check) && b.Line.Waiting() > 0 {
@@ -164,8 +164,10 @@ func (s *Session) sendEpilogue() {
 	}
 	s.w.signed.SignOffAfter((*sender)(s), &s.w.commit)
 	w.holdings.text.mirror.Clear((*sender)(s))
-	w.holdings.text.watch.SendAtEnd(s.customs())
-	s.carrying().ReadSettings(exchange.Epilogue)
+	if !w.holdings.text.watch.Idle() {
+		w.holdings.text.watch.SendAtEnd(s.customs())
+	}
+	s.readSettings(exchange.Epilogue)
 	s.takeSequencesBack()
 	s.relistStatements(exchange.Epilogue)
 	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.sets.Inspects() { // even plain DDL, by a default search path

@@ -9,10 +9,12 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
 )
 
 // Here the relay gathers the facts for package custom, and waits where that must.
@@ -109,12 +111,17 @@ func (s *Session) movable() bool {
 
 // noteReads comes ahead of the checks of statements.
 func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
-	s.customs().NoteUnsetReads(stmts, bind)
-	s.backend.reuse.NoteLateModules(s.needing(), stmts, bind)
+	if outline.NamesSettings(stmts) {
+		s.customs().NoteUnsetReads(stmts, bind)
+		s.backend.reuse.NoteLateModules(s.needing(), stmts, bind)
+	}
 }
 
 // checkNames says whether statements would find the custom settings of the session's backend as on one of its own.
 func (s *Session) checkNames(stmts []effects.Statement, bind []byte) reuse.Verdict {
+	if b := s.backend; !b.triggers.MayRead(stmts) && !b.reuse.DefinesAny() {
+		return reuse.Verdict{}
+	}
 	c := s.customs()
 	if v := c.CheckComputed(stmts, bind); v.Do != reuse.Proceed {
 		return v
@@ -140,6 +147,9 @@ func (b *Backend) homeFor(s *Session) custom.Home {
 
 // askUnnamed asks about the settings that hidden code may have made, once the backend has the session's state.
 func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) flow.Step {
+	if !s.backend.triggers.MayRead(stmts) {
+		return flow.Step{}
+	}
 	v, names := s.customs().AskUnnamed(stmts, bind, s.hiddenOn.homeFor(s), s.w.isStacked())
 	if names != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) { setbatch.Read((*sender)(s), names, role) })
@@ -171,7 +181,11 @@ func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
 	if !s.hasItsSeed() {
 		return false
 	}
-	c, k := s.customs(), &s.w.doubts
+	k := &s.w.doubts
+	if !k.Open() && !outline.NamesSettings(next) {
+		return true
+	}
+	c := s.customs()
 	if c.ReadDoubts(next, bind); !k.Open() || k.Asked() && !s.caughtUp() {
 		return !k.Asked()
 	}
@@ -184,7 +198,7 @@ func (s *Session) knowsWhatItMade() bool {
 	if !s.settlesDoubts(nil, nil) {
 		return false
 	}
-	if s.customs().ReadTheRest() {
+	if s.w.doubts.HasRest() && s.customs().ReadTheRest() {
 		s.askWhatTextHolds()
 		s.w.holdings.text.watch.Ask(s.customs(), exchange.Support, true)
 		s.flush()
@@ -195,5 +209,14 @@ func (s *Session) knowsWhatItMade() bool {
 // keepMade gives the session the names that its transaction has made, or may have.
 func (s *Session) keepMade() {
 	w := s.w
-	s.customs().KeepMade(!w.commit.LeftNothing() || w.frozen.Place().HasBlock(), w.history.Made().Made, w.history.Made().MayMake)
+	if earlier := w.history.Made(); len(w.delta.Made)+len(earlier.Made)+len(earlier.MayMake)+len(s.unknown)+len(w.doubts.Computed()) > 0 {
+		s.customs().KeepMade(!w.commit.LeftNothing() || w.frozen.Place().HasBlock(), earlier.Made, earlier.MayMake)
+	}
+}
+
+// noteMade follows a statement that has run, or has failed and may have got far enough.
+func (s *Session) noteMade(e *expect, st *effects.Statement) {
+	if outline.NamesSetting(st) {
+		s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort)
+	}
 }

@@ -49,7 +49,8 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	s.noteReads(stmts, bind)
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(s.needing(), stmts))) || !s.take(s.backend.checkRoom()) {
+	needing := s.needing()
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(needing, stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(needing, stmts))) || !s.take(s.backend.checkRoom()) {
 		return false
 	}
 	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.take(s.checkRows()) {

@@ -11,12 +11,12 @@ import (
 )
 
 // checkFit says whether statements may run on the session's backend.
-func (s *Session) checkFit(stmts []effects.Statement, bind []byte) flow.Step {
+func (s *Session) checkFit(r *reuse.Request, stmts []effects.Statement, bind []byte) flow.Step {
 	w := s.w
 	if w.Status() == wire.Failed {
 		return flow.Step{}
 	}
-	b, r := s.backend, s.needing()
+	b := s.backend
 	if v := b.reuse.CheckTempBuffers(r, &b.settings, stmts); v.Do != reuse.Proceed {
 		return stepOf(v)
 	}
@@ -40,6 +40,9 @@ func (s *Session) checkFit(stmts []effects.Statement, bind []byte) flow.Step {
 
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
 func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) flow.Step {
+	if s.w.Status() != wire.Failed && !reuse.NeedRights(stmts) {
+		return flow.Step{}
+	}
 	v, lists := s.backend.reuse.CheckSchemaRights(s.needing(), stmts, bind, s.w.isStacked())
 	if lists != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) {

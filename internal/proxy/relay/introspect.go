@@ -100,7 +100,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if !w.inBlock() && w.Script.Active() {
 		return // the epilogue is next
 	}
-	if s.relistStatements(exchange.Support); w.holdings.text.watch.Ask(s.customs(), exchange.Support, false) || w.exposed != nil {
+	if s.relistStatements(exchange.Support); !w.holdings.text.watch.Idle() && w.holdings.text.watch.Ask(s.customs(), exchange.Support, false) || w.exposed != nil {
 		s.caughtUp()
 	}
 }

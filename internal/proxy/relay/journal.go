@@ -73,7 +73,9 @@ func (s *Session) endJournal() {
 	s.foreseeChanges()
 	s.keepMade()
 	s.locks.TransactionOver(s.pin != 0)
-	s.customs().NoteHabits(w.delta.Made, true)
+	if len(w.delta.Made) > 0 {
+		s.customs().NoteHabits(w.delta.Made, true)
+	}
 	w.clock.EndTransaction(s.r.cfg.Hold / 100)
 	w.forgetTransaction()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -78,7 +79,9 @@ func (s *Session) unseen(st *effects.Statement) bool {
 // can be executed long after its Bind, or never, and the order of these changes matters.
 func (s *Session) noteRun(stmts []effects.Statement, bind []byte) {
 	s.noteSteering(stmts, bind, true)
-	s.customs().NoteFirstSets(stmts, bind)
+	if outline.NamesSettings(stmts) {
+		s.customs().NoteFirstSets(stmts, bind)
+	}
 	s.noteRan(stmts, bind)
 }
 
@@ -106,7 +109,9 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		if st.SetsAny {
 			s.customs().NoteComputedNames(st)
 		}
-		s.customs().NoteComputedReads(st)
+		if len(st.Gets) > 0 {
+			s.customs().NoteComputedReads(st)
+		}
 		s.noteUnnamed(st, bind)
 	}
 }

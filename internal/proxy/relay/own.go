@@ -4,6 +4,8 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
@@ -27,7 +29,9 @@ func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	w := s.w
 	s.nameAhead(stmts, bind)
-	s.backend.reuse.NotePinHabits(s.needing(), stmts, bind)
+	if reuse.Pins(s.pin, w.flags, stmts) {
+		s.backend.reuse.NotePinHabits(s.needing(), stmts, bind)
+	}
 	s.heedReload(stmts, bind)
 	var facts probe.Facts
 	if w.HasBlock() && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
@@ -37,7 +41,9 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 		facts |= w.owedIsolation()
 	}
 	s.askFacts(facts, 0)
-	s.loadModules(s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
+	if outline.NamesSettings(stmts) {
+		s.loadModules(s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
+	}
 	s.returnCursors(stmts, bind, false)
 	s.lend(stmts, bind)
 }

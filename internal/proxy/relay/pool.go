@@ -36,7 +36,7 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
-	if req.Backend == nil && s.needing().BeginsTempSchema() {
+	if req.Backend == nil && reuse.BeginsTempSchema(w.first) {
 		req.Backend = s.idleApart(req.Line)
 	}
 	if b := s.privateBackend; b != nil && b.State == pool.Idle && b.lastUser == s {

@@ -12,14 +12,14 @@ import (
 // and it has no Sync, so that the client's request is skipped if it fails.
 // It returns false if the backend needed no lasting change.
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
-	b, c := s.backend, s.carrying()
-	needed, soiled := c.Needed(stmts, bind), s.backend.Fit(s) >= reuse.Reset
+	b, c, r := s.backend, s.carrying(), s.needing()
+	needed, soiled := c.Needed(stmts, bind), b.reuse.Fit(r, b.offerTo(s)) >= reuse.Reset
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (s.needsRights() || s.w.loginDenials > 0)
 	if b.reuse.BeginTransaction(); soiled {
 		c.Scrubbed()
 		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)
 	}
-	discards := b.reuse.Admit(s.needing(), &b.checks.Checks, stmts, bind)
+	discards := b.reuse.Admit(r, &b.checks.Checks, stmts, bind)
 	if s.w.givenAll && !s.class.db.Analyzer().Builtin() { // nothing of the proxy's may run later
 		discards = true
 		b.reuse.PlanFor(&s.user)
@@ -31,7 +31,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	}
 	// A statement that may commit must come first in its transaction, so nothing can be lent to it.
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
-	modules, proves, names := s.backend.reuse.Unloaded(s.needing(), stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
+	modules, proves, names := b.reuse.Unloaded(r, stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {

@@ -230,7 +230,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	blame := failure.BlameOf(msg, e.sent, e.fx)
 	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
 		if st := &e.fx[0]; blame.MayHaveMade {
-			s.customs().NoteMade(st, int(e.changes), e.sent == wire.Execute, s.w.cutShort)
+			s.noteMade(e, st)
 		}
 		if blame.MayHaveRun {
 			s.noteFailed(&e.fx[0], msg)

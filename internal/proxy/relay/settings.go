@@ -83,6 +83,13 @@ func (s *Session) lend(stmts []effects.Statement, bind []byte) {
 	s.claimSequences(stmts, exchange.Support)
 }
 
+// readSettings asks for the values of the settings that the client may have changed.
+func (s *Session) readSettings(role exchange.Role) {
+	if w := s.w; w.delta.Len()+len(w.delta.Made) > 0 || w.doubts.RanUnnamed() {
+		s.carrying().ReadSettings(role)
+	}
+}
+
 // keepChanges makes a committed transaction's changes the session's. held is the backend's settings, if it is still there.
 func (s *Session) keepChanges(held *session.Settings) {
 	c := s.carrying()

@@ -53,6 +53,9 @@ func (k *Doubts) ForeseeAgain() { k.foreseen = false }
 func (k *Doubts) Open() bool  { return len(k.marked)+len(k.others) > 0 }
 func (k *Doubts) Asked() bool { return k.asked }
 
+// HasRest reports whether anything is yet to be read ahead of the commit.
+func (k *Doubts) HasRest() bool { return k.fresh != nil || k.unnamedUnread }
+
 // Computed returns how the names begin that the attempt has computed for settings.
 func (k *Doubts) Computed() []string { return k.starts }
 

@@ -294,7 +294,7 @@ func (c *Scope) Settle() {
 // ReadTheRest asks, ahead of the commit, for what could wait until then, and reports whether there was any.
 func (c *Scope) ReadTheRest() bool {
 	k := c.Doubts
-	asks := (k.fresh != nil || k.unnamedUnread) && !c.Erred
+	asks := k.HasRest() && !c.Erred
 	if asks {
 		setbatch.Read(c.Sender, k.fresh, exchange.Support)
 		c.ReadUnnamed(exchange.Support)

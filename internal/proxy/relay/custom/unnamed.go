@@ -149,6 +149,11 @@ func (db *Database) noteUsedName(name string) {
 // Attached reports whether the session's statements may run code through objects that are temporary or not committed.
 func (t *Triggers) Attached() bool { return t.attached != noSettings }
 
+// MayRead reports whether statements may read or make a setting, if only through those.
+func (t *Triggers) MayRead(stmts []effects.Statement) bool {
+	return t.Attached() || outline.NamesSettings(stmts)
+}
+
 // Detach follows the end of those objects.
 func (t *Triggers) Detach() { t.attached = noSettings }
 

@@ -92,3 +92,18 @@ func (t *Txn) MayBeReal(name string) bool {
 	}
 	return IsReal(name)
 }
+
+// NamesSettings reports whether statements read, change or list any, or may through SQL's EXECUTE. Most do not, and need no outline for the rules on those.
+func NamesSettings(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if NamesSetting(&stmts[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// NamesSetting is that for one statement.
+func NamesSetting(st *effects.Statement) bool {
+	return len(st.Gets)+len(st.Sets)+len(st.Makes) > 0 || st.Lists || st.Kind == effects.Execute
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
 
@@ -37,10 +38,15 @@ func (r *Request) PinsRoutinely(stmts []effects.Statement) bool {
 	return !db.pins.unforeseeable && !computed && !pinsForAnything(stmts) && !db.pins.lessonDue(r.Now)
 }
 
-// NotePinHabits follows statements that are being sent.
+// Pins reports whether a session has a pin, or will have one for its transaction's flags or its next statements.
+func Pins(pin session.Holdings, flags effects.Flags, stmts []effects.Statement) bool {
+	return pin != 0 || flags&effects.Acquires != 0 || effects.AnyOf(stmts, effects.Acquires)
+}
+
+// NotePinHabits follows such statements, as they are being sent.
 func (b *Backend) NotePinHabits(r *Request, stmts []effects.Statement, bind []byte) {
 	h, pins := &r.DB.pins, effects.AnyOf(stmts, effects.Acquires)
-	if r.Pin == 0 && !pins && r.Flags&effects.Acquires == 0 || bind != nil && len(bind) == 0 {
+	if bind != nil && len(bind) == 0 {
 		return
 	}
 	readsAny := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return outline.ReadsComputed(&st, []string{""}) })

@@ -41,6 +41,16 @@ func SetsRole(st effects.Statement) bool {
 	return slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return session.Identity(set.Name) || set.Param != 0 })
 }
 
+// NeedRights reports whether statements run code that has such variables.
+func NeedRights(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if stmts[i].TypeRights != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckSchemaRights follows the checkout, which gives the backend the session's role.
 // It may return lists of rights, for each of which RightsQuestion must be sent. stacked says that other requests share the backend.
 func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind []byte, stacked bool) (_ Verdict, lists [][]byte) {

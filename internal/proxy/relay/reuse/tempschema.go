@@ -39,7 +39,7 @@ func (t *tempSchema) setApart(u *User) { t.exists, t.shared, t.tablesBy = true, 
 
 // showsTo reports whether the backend has a temporary schema that the session must not meet.
 func (t *tempSchema) showsTo(r *Request) bool {
-	return t.exists && !r.User.hasTempSchema && (r.Needs.NoTempSchema || !t.shared && !r.BeginsTempSchema())
+	return t.exists && !r.User.hasTempSchema && (r.Needs.NoTempSchema || !t.shared && !BeginsTempSchema(r.First))
 }
 
 // outdatesPlans reports whether statements may make a temporary relation that hides another. The server parses
@@ -75,18 +75,18 @@ func makesTempSchema(st *effects.Statement) bool {
 	return st.Traits&effects.MakesTemporaryFunction != 0 || mayMakeTemporary(st) && len(st.Retypes) > 0 && !st.RunsCode
 }
 
-// BeginsTempSchema reports whether the transaction makes one before it evaluates anything.
-func (r *Request) BeginsTempSchema() bool {
-	if r.First == nil {
+// BeginsTempSchema reports whether a transaction that begins so makes one before it evaluates anything.
+func BeginsTempSchema(first *effects.Query) bool {
+	if first == nil {
 		return false
 	}
-	stmts := r.First.Statements
+	stmts := first.Statements
 	i := slices.IndexFunc(stmts, func(st effects.Statement) bool { return !effects.OpensBlock(&st) && !effects.IsBare(&st) })
 	return i >= 0 && makesTempSchema(&stmts[i])
 }
 
 // LikesTempSchema reports whether the session had better leave the other backends to those who need them.
-func (r *Request) LikesTempSchema() bool { return r.User.hasTempSchema || r.BeginsTempSchema() }
+func (r *Request) LikesTempSchema() bool { return r.User.hasTempSchema || BeginsTempSchema(r.First) }
 
 // noteTemporary follows a statement that is being sent.
 func (b *Backend) noteTemporary(r *Request, st *effects.Statement, madeAnything bool) {

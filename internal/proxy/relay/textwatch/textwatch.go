@@ -170,5 +170,8 @@ func (t *Watch) gotSample(c *custom.Scope, row *wire.Reader) seed.Finding {
 // ErrSpoilt ends a session whose seed cannot be given back.
 var ErrSpoilt = failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
 
+// Idle reports whether it has nothing to ask, and nothing to give back.
+func (t *Watch) Idle() bool { return !t.owed && !t.lasting && t.restore == nil }
+
 // Owes reports whether the session's seed has yet to be given back.
 func (t *Watch) Owes() bool { return t.restore != nil }
