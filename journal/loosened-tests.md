@@ -269,3 +269,12 @@ Judged by a reviewer of the tests, a model. The runs were on three overloaded co
 | `clean_dump_stops_the_cluster` moved to the fixed ones | As strict | Only its text changed. Its 15 s now binds CI, but begins after the restore, and it passed 4 of 4 |
 | `terminates_test.go` came and went with the reverted write-off, as did a new text of `worker_dies_after_a_failover` | No change | The case is as it was, and open |
 | The new `anchor_test.go`, `loginrights_test.go` and eight other fixed cases | No unsteady step found | The first passed 4 of 4, the second 3 of 3, and each case at least once. `user_just_renamed_loses_its_lock` is the slowest, at 57 s |
+
+## The files of unlogged tables
+
+Judged by a reviewer of the tests, a model. Both cases had required a loss to be reported, in a form that no longer loses anything.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `invalid_index_loses_an_unlogged_table` expects a stop beside a prepared lock to keep the table | Looser in one check, and restored | It requires the rows and status 0 there. The old check, of status 1 and the table's name, follows a stop whose files cannot be kept. But any such stop now logs the name, and that hid a report of the loss which lacked it. The case now looks in that report, which has the name again |
+| `switchover_empties_unlogged_table` expects a stop to keep the table that cannot be rewritten | Stricter | All three tables must have their rows. A second stop must exit with 1, name the table in the report of the loss and not just anywhere in the log, and keep the small one. The large table is no longer kept beside a loss, since its second rewrite is gone |

@@ -14,7 +14,7 @@ Four ordinary settings stopped or slowed a failover, and the cluster looked well
 | A reload being obeyed | One unknown name in `postgresql.conf` makes the server ignore all its files, so it never detaches | The agent includes that file's last sound settings in its place |
 | Its own login | `NOLOGIN`, an expiry, or closing or dropping the database `postgres` | The primary's agent undoes it |
 | Seeing who holds replay back | A role with `track_activities = off` shows no transaction | Those sessions are ended too. Found by reading, and not tested |
-| No `recovery_end_command` | Promotion waits for it | It is fixed as one test for [kept files](unlogged-tables.md). Likewise untested |
+| No `recovery_end_command` | Promotion waits for it | It is set empty, unless there are [kept files](unlogged-tables.md) |
 
 ## Has a starting standby run out of log?
 

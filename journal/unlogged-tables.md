@@ -59,7 +59,7 @@ An epoch opens with a commit on a quorum, so a node that has missed a primary ca
 |---|---|---|
 | Pages that only the buffers have | A fast shutdown, which also sends its checkpoint to the standbys | `CHECKPOINT` skips them. A copy from a running server could name transactions that the successor's log lacks |
 | To outlast a standby's start | Hard links in a directory of each database, so on the tablespace's file system. Its prefix `pgsql_tmp` keeps it out of backups | A copy, which needs the room twice |
-| To come back unseen | `recovery_end_command`, which runs after `ResetUnloggedRelations` and before recovery ends for sessions. A failure ends the server. Every promotion now starts one shell | A second start. Setting the command by a reload, which the startup process may read too late |
+| To come back unseen | `recovery_end_command`, which runs after `ResetUnloggedRelations` and before recovery ends for sessions. A failure ends the server. It is set by a reload, only while there are files, and the startup process is seen to have woken and slept again before it is promoted | A second start. Having it on the command line, as at first: every promotion then starts a shell, which takes 1.3 ms at the median and 3.2 ms at the 99th percentile of 500 calls of `system` on a busy host |
 | GiST | Each page gets the LSN 1 and no NSN, as after a build, and a new checksum | `REINDEX`, which the prepared lock bars as well |
 | Another winner | It sees that its log ends with a shutdown checkpoint, and fetches the files from the last primary's agent before its promotion. After a crash it reads 200 bytes and asks nobody | Pushing them, since the winner is not known. Announcing them, since the standbys may be down |
 
@@ -67,10 +67,19 @@ An epoch opens with a commit on a quorum, so a node that has missed a primary ca
 An election lets its favourite fetch log and draw level, so no node can count on winning again. That led to the copy, which also covers a stop of the primary alone. With a table of 1.1 GB in memory, that stop took 5.8 s until the successor served, in one run on two busy cores.
 
 A stop of all agents at once then hung: the log's gate held the agent's own commit for standbys that had gone, and a clean shutdown waits for every session.
-The gate now lets a terminated session's commit go once the server is stopping and no session is left that could read it. A cancelled one and a subscription's worker stay held, since they would tell their peers, and the shutdown then fails after a minute. The first version read `IsBackgroundWorker`, which 18 does not have, and so turned the whole gate off there.
+The gate now lets a commit go once the server is stopping, no session is left that could read it, and the gate has shut that session's socket down. A subscription's worker has no client and stays held, so the shutdown then fails after a minute.
+
+| What was wrong at first | Found | Now |
+|---|---|---|
+| The gate read `IsBackgroundWorker`, which 18 does not have, and so turned itself off there | By its tests | It reads `MyProcPort`, which 15 to 19 export, with the socket first |
+| It took `ProcDiePending` to mean that the session sends nothing more. But only the branch of `SyncRepWaitForLSN` that sees the flag silences it, in 15 to 19 alike. A session that is held in the branch for a cancel gets the flag from the shutdown, and **was acknowledged a commit that no standby had** | By reading, and then on 15 and 18 in the first run. It was never released | The socket is shut first, whatever the branch. To tell the branches by the warning's text would depend on the language |
+| A session with a temporary table commits as it exits, when it ignores every signal. With the standbys gone the shutdown hung for its minute, and the rows were lost | By reading, and then on 18 | Once every process in a database is exiting, the checkpointer alone is told that no standby is needed |
+| A stop of all at once exited with 1, if the standbys' agents outlived the primary's server. No row was lost: the archive's mark had not moved over what the shutdown archived | In 1 of 8 such stops with an archive | The mark is moved afterwards. To wait for the archive beforehand did not help |
 
 `SET LOGGED` still goes first, since rows in the log outlast any failure that follows. A switchover is still refused, because it can be, and the copy has no bound on its pause.
 
 **Limits.** The old agent must live until the copy ends. The successor needs the room, the checkpoint, and a server that was started with the command, which one of ea48181 was not.
+A logical WAL sender is not ended by the shutdown, so one that runs SQL just then could read a commit that the gate has let go. It also keeps an exiting session waiting, since it could commit.
+A standby that is stopped just after such a shutdown, with no successor, may say that the archive could lack commits: once in 5 staggered stops with an archive, and no row was lost.
 A shutdown that takes so long that the standbys depose the primary leaves them without the checkpoint. The old agent then exits with 1.
 If it has exited already, as after a stop of all, only the next primary's log tells of a copy that failed.

@@ -29,9 +29,15 @@ var (
 
 // shelfState is what a stopping primary knows of those files.
 type shelfState struct {
-	atEnd atomic.Pointer[postgres.Server] // it is shelved once the rules have ended, which would start it again
+	atEnd atomic.Pointer[lastShelving]
 	sent  atomic.Int64
 	taker atomic.Pointer[string]
+}
+
+// lastShelving waits until the rules have ended, which would start the server again.
+type lastShelving struct {
+	server *postgres.Server
+	reason error // names the tables
 }
 
 // progress counts what is written to it.
@@ -113,7 +119,7 @@ func (a *Agent) fetchShelvesFrom(ctx context.Context, server *postgres.Server, a
 func (c *unloggedCargo) ship(ctx context.Context) {
 	c.log.Info("keeping the files of the unlogged tables", "reason", c.left)
 	if c.isLastPrimary(ctx) {
-		c.shelves.atEnd.Store(c.db.server)
+		c.shelves.atEnd.Store(&lastShelving{c.db.server, c.left})
 		c.left, c.loaded = nil, false
 		return
 	}
@@ -164,9 +170,9 @@ func (c *unloggedCargo) isLastPrimary(ctx context.Context) bool {
 
 // shelveAtEnd does what ship has left for then.
 func (a *Agent) shelveAtEnd(ctx context.Context) error {
-	if server := a.shelves.atEnd.Load(); server != nil {
-		if err := server.Shelve(ctx); err != nil {
-			return fmt.Errorf("%w: the files of the unlogged tables cannot be kept: %w", ErrEmptied, err)
+	if last := a.shelves.atEnd.Load(); last != nil {
+		if err := last.server.Shelve(ctx); err != nil {
+			return fmt.Errorf("%w: %w; nor can their files: %w", ErrEmptied, last.reason, err)
 		}
 	}
 	return nil

@@ -126,8 +126,8 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 	if g.symbols != nil && (process{w.pid, g.symbols}).isOrdinary() { // a tenth of the title's cost
 		return nil, nil
 	}
-	title, _ := os.ReadFile("/proc/" + strconv.Itoa(w.pid) + "/cmdline") // the server's own programs may hide theirs
-	if title = bytes.TrimRight(title, "\x00 "); g.symbols == nil && g.failed.Load() || !bytes.HasPrefix(title, []byte("postgres: ")) {
+	title := titleOf(w.pid)
+	if g.symbols == nil && g.failed.Load() || !bytes.HasPrefix(title, []byte("postgres: ")) {
 		return nil, nil
 	}
 	if g.symbols == nil {
@@ -138,7 +138,7 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 	p := process{w.pid, g.symbols}
 	if position, waits := awaitedPosition(title); waits {
 		hold, err := holdCommit(p, position)
-		return untilShutdown(p, title, hold), err
+		return untilShutdown(p, hold), err
 	}
 	if bytes.Contains(title, []byte(" walsender ")) {
 		if hold, err := g.senders.holdStart(p); hold != nil || err != nil {

@@ -22,7 +22,7 @@ const (
 	mySlot      = "MyReplicationSlot"     // *ReplicationSlot
 	isExiting   = "proc_exit_inprogress"  // bool
 	isDying     = "ProcDiePending"        // sig_atomic_t
-	myWorker    = "MyBgworkerEntry"       // *BackgroundWorker
+	myPort      = "MyProcPort"            // *Port, which begins with the socket
 	myDatabase  = "MyDatabaseId"          // Oid
 
 	clientName   = "application_name"    // *char
@@ -59,7 +59,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myWorker, myDatabase} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myPort, myDatabase} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

@@ -2,48 +2,113 @@ package loggate
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A clean shutdown waits for every session, and so for a held commit whose standbys may have stopped already.
-// That one can be let go once nobody is left to learn of it.
+// That one can be let go once nobody is left to learn of it: neither another session nor its own client.
 
-// agentsSession is in the title of the agent's own, whose commits that wait are empty.
-const agentsSession = ": holdfast_agent postgres "
-
-// untilShutdown shortens the hold of a commit whose process tells nobody. A terminated session sends nothing more,
-// but a cancelled one answers its client, and a subscription's worker its publisher.
-func untilShutdown(p process, title []byte, whole hold) hold {
-	dying, dyingErr := p.number(isDying, 4)
-	worker, workerErr := p.number(myWorker, 8)
-	if whole == nil || dyingErr != nil || workerErr != nil || worker != 0 || dying == 0 && !bytes.Contains(title, []byte(agentsSession)) {
-		return whole
+// untilShutdown shortens the hold of a commit.
+func untilShutdown(p process, whole hold) hold {
+	if whole == nil {
+		return nil
 	}
-	return func(waited time.Duration) bool { return whole(waited) || hasNoReaders(p.symbols) }
+	return func(waited time.Duration) bool { return whole(waited) || hasNoReaders(p.symbols) && p.hangUp() }
 }
 
-// hasNoReaders is true of a server that admits nobody, and in whose databases are only commits that wait, and WAL senders, which have a hold of their own.
-func hasNoReaders(symbols symbols) bool {
-	const statusLine = 7
-	text, _ := os.ReadFile(filepath.Join(os.Getenv(dataVariable), "postmaster.pid")) // without it nothing is let go
-	lines := strings.Split(string(text), "\n")
-	if len(lines) <= statusLine || !strings.HasPrefix(lines[statusLine], "stopping") {
+// hangUp ends a session's connection. That it has been terminated is not enough: one that was cancelled first still answers.
+// It fails for a subscription's worker, which has no client and would tell its publisher.
+func (p process) hangUp() bool {
+	socket, _, _ := p.pointee(myPort, 4) // empty after an error
+	if len(socket) != 4 {
 		return false
 	}
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%s/task/%[1]s/children", lines[0]))
-	for child := range strings.FieldsSeq(string(children)) {
-		pid, _ := strconv.Atoi(child)                          // the kernel has written it
-		title, _ := os.ReadFile("/proc/" + child + "/cmdline") // the next reading fails too
-		database, databaseErr := process{pid, symbols}.number(myDatabase, 4)
-		sender, _ := process{pid, symbols}.number(isSender, 1) // zero after an error
-		if _, waits := awaitedPosition(bytes.TrimRight(title, "\x00 ")); databaseErr != nil || database != 0 && sender == 0 && !waits {
-			return false
+	pidfd, err := unix.PidfdOpen(p.pid, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(pidfd)
+	fd, err := unix.PidfdGetfd(pidfd, int(binary.NativeEndian.Uint32(socket)), 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	err = unix.Shutdown(fd, unix.SHUT_RDWR)
+	return err == nil || errors.Is(err, unix.ENOTCONN) // the client has reset the connection
+}
+
+// hasNoReaders is true of a server that admits nobody, and in whose databases are only WAL senders and commits that will not be followed.
+func hasNoReaders(symbols symbols) bool {
+	children := childrenAtShutdown(os.Getenv(dataVariable))
+	return children != nil && !slices.ContainsFunc(children, func(pid int) bool {
+		p := process{pid, symbols}
+		_, waits := awaitedPosition(titleOf(pid))
+		return p.mayWork() && !p.has(isSender, 1) && (!waits || !p.has(isDying, 4))
+	})
+}
+
+// StuckExits returns the checkpointer of a server whose shutdown waits only for sessions that are exiting, and otherwise zero.
+// Those commit as they drop their temporary tables, and no signal ends that wait. They tell nobody, so it may be turned off.
+func StuckExits(dataDir string) (checkpointer int) {
+	var waits bool
+	children := childrenAtShutdown(dataDir)
+	for _, pid := range children {
+		title := titleOf(pid)
+		if _, commits := awaitedPosition(title); commits {
+			waits = true
+		} else if bytes.HasSuffix(title, []byte(": checkpointer")) {
+			checkpointer = pid
 		}
 	}
-	return err == nil
+	if !waits {
+		return 0
+	}
+	symbols, err := findSymbols(checkpointer)
+	if err != nil || slices.ContainsFunc(children, func(pid int) bool { return process{pid, symbols}.mayWork() }) {
+		return 0
+	}
+	return checkpointer
+}
+
+// childrenAtShutdown is nil unless the postmaster has been told to stop.
+func childrenAtShutdown(dataDir string) (pids []int) {
+	const statusLine = 7
+	text, _ := os.ReadFile(filepath.Join(dataDir, "postmaster.pid")) // without it nothing is let go
+	lines := strings.Split(string(text), "\n")
+	if len(lines) <= statusLine || !strings.HasPrefix(lines[statusLine], "stopping") {
+		return nil
+	}
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%s/task/%[1]s/children", lines[0])) // likewise
+	for child := range strings.FieldsSeq(string(children)) {
+		pid, _ := strconv.Atoi(child) // the kernel has written it
+		pids = append(pids, pid)
+	}
+	return pids
+}
+
+func titleOf(pid int) []byte {
+	title, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline") // the server's own programs may hide theirs
+	return bytes.TrimRight(title, "\x00 ")
+}
+
+// mayWork is false of a process that is in no database, or is exiting.
+func (p process) mayWork() bool {
+	database, err := p.number(myDatabase, 4)
+	return err != nil || database != 0 && !p.has(isExiting, 1)
+}
+
+// has is false after an error.
+func (p process) has(flag string, size int) bool {
+	value, _ := p.number(flag, size)
+	return value != 0
 }

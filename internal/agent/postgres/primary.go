@@ -39,6 +39,9 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
 		return nil, err
 	}
+	if err := s.readyShelves(ctx); err != nil {
+		return nil, err
+	}
 	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file
 	s.takeOverSettings()
 	byCheckpoint, err := s.needsCheckpoint(ctx)

@@ -38,8 +38,7 @@ var fixed = map[string]string{
 	"recovery_target_name":     "",
 	"recovery_target_time":     "",
 	"recovery_target_xid":      "",
-	"restore_command":          "",              // a detached standby must have no other source of log
-	"recovery_end_command":     unshelveCommand, // a promotion would wait for any other
+	"restore_command":          "", // a detached standby must have no other source of log
 	"track_activities":         "on",
 	// One failed connect costs a failover this long.
 	"wal_retrieve_retry_interval": "100ms",
@@ -54,7 +53,7 @@ const receiverTimeout = "10s"
 
 // managed is what the agent changes while the server runs, or derives from the node's addresses.
 var managed = []string{
-	"primary_conninfo", "primary_slot_name", "synchronous_standby_names", awaitedSlots,
+	"primary_conninfo", "primary_slot_name", "synchronous_standby_names", awaitedSlots, endCommand,
 	"listen_addresses", "port", "data_directory", "config_file", "hba_file",
 }
 
@@ -263,6 +262,7 @@ type role struct {
 	epoch    uint64          // of the quorum
 	brake    time.Duration   // see engine.Braker
 	hushed   bool            // see hush
+	shelved  bool            // see unshelveCommand
 }
 
 // standbyNames is never empty on a standby. The server learns that commits must
@@ -288,6 +288,9 @@ func standbyName(node string, epoch uint64) string { return fmt.Sprintf("%s@%d",
 
 func (r role) text() string {
 	settings := map[string]string{"primary_conninfo": r.conninfo, "primary_slot_name": r.slot, "synchronous_standby_names": r.standbyNames()}
+	if settings[endCommand] = ""; r.shelved { // a promotion waits for it
+		settings[endCommand] = unshelveCommand
+	}
 	if r.quorum == nil {
 		settings["wal_receiver_timeout"] = receiverTimeout
 	}
@@ -315,6 +318,7 @@ func (s *Server) writeRole(r role) error {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
 	r.hushed = r.hushed || r.quorum != nil && s.isHushed()
+	r.shelved = s.isShelved()
 	return s.tools.writeQuickly(s.serverPath("role.conf"), r.text())
 }
 

@@ -10,10 +10,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
+	"holdfast/internal/agent/loggate"
 	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // A standby's start removes the files of unlogged relations, and its promotion makes empty ones. So a primary that has shut down
@@ -24,7 +27,9 @@ const (
 	// shelfName is that of a directory in each database's, and of the shelfNote in the data directory. Backups pass over both.
 	shelfName = tempPrefix + ".holdfast.unlogged"
 
-	// unshelveCommand is a recovery_end_command, which runs after the empty files are made and before any session may open them.
+	endCommand = "recovery_end_command"
+
+	// unshelveCommand is the endCommand while there are shelves. It runs after the empty files are made and before any session may open them.
 	// With that status the server ends, and so never serves a part of them.
 	unshelveCommand = "test ! -e " + shelfName + " || for d in base/*/" + shelfName + " pg_tblspc/*/PG_*/*/" + shelfName +
 		`; do test ! -d "$d" || find "$d" -type f -exec ln -f -t "$d/.." {} + || exit 126; done`
@@ -53,7 +58,8 @@ func (s *Server) Shelve(ctx context.Context) error {
 	if !s.IsPrimary() {
 		return errors.New("the server has ended")
 	}
-	if err := s.process.Shutdown(ctx, syscall.SIGINT, shelvePatience); err != nil {
+	instance := s.Instance()
+	if err := s.shutDownCleanly(ctx); err != nil {
 		return err
 	}
 	defer s.noteStop()
@@ -68,11 +74,42 @@ func (s *Server) Shelve(ctx context.Context) error {
 	if err := errors.Join(err, s.clearShelves()); err != nil {
 		return err
 	}
+	checkpoint := cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}
+	defer s.markShutdown(instance, checkpoint)
 	if err := s.fillShelves(control); err != nil {
 		return err
 	}
-	text, _ := json.Marshal(shelfNote{cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}}) // it has only numbers
+	text, _ := json.Marshal(shelfNote{checkpoint}) // it has only numbers
 	return s.sealShelves(text)
+}
+
+// shutDownCleanly does not wait for standbys that may have gone, once nobody could be told of a commit.
+func (s *Server) shutDownCleanly(ctx context.Context) error {
+	var watch sync.WaitGroup
+	defer watch.Wait()
+	watching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watch.Go(func() {
+		for wait.Sleep(watching, reloadMargin) == nil {
+			if checkpointer := loggate.StuckExits(s.opts.DataDir); checkpointer != 0 && s.writeRole(role{quorum: &cluster.Quorum{}}) == nil {
+				_ = syscall.Kill(checkpointer, syscall.SIGHUP) // the postmaster passes none on by now; it may have ended
+			}
+		}
+	})
+	return s.process.Shutdown(ctx, syscall.SIGINT, shelvePatience)
+}
+
+// markShutdown moves the archive's mark over what the server has archived on its way down, which is all but that checkpoint if the archive works.
+func (s *Server) markShutdown(instance string, checkpoint cluster.Position) {
+	k := &s.archive
+	k.work.Lock()
+	defer k.work.Unlock()
+	k.mu.Lock()
+	settings := k.settings
+	k.mu.Unlock()
+	if k.instance == instance && k.history != nil {
+		_ = s.saveMark(s.advanceMark(k.mark, checkpoint, settings)) // or else the agent's end says that the archive may lack that
+	}
 }
 
 func (s *Server) fillShelves(control controlData) error {
@@ -178,6 +215,21 @@ func (s *Server) checkShelves(end cluster.Position) error {
 		return nil
 	}
 	return s.abandonShelves()
+}
+
+// readyShelves follows that. The process that replays may be promoted before it has acted on a reload, so it is first seen to have.
+func (s *Server) readyShelves(ctx context.Context) error {
+	if !s.isShelved() || s.isClosed() { // a closed one has had them since its start
+		return nil
+	}
+	if err := s.enforce(ctx, role{}); err != nil {
+		return err
+	}
+	if err := s.ops.await(ctx, "select setting <> '' or source = 'command line' from pg_settings where name = '"+endCommand+"'"); err != nil {
+		return err
+	}
+	_, err := s.awaitEndOfLog(ctx, false)
+	return err
 }
 
 // abandonShelves is for a node whose log goes on from where it had stopped.

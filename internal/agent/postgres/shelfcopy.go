@@ -114,7 +114,10 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 			err = errors.Join(err, s.clearShelves())
 		}
 	}()
-	if command := ""; !s.isClosed() && s.ops.row(ctx, "select current_setting('recovery_end_command')", &command) == nil && command != unshelveCommand {
+	var barred bool
+	if err := s.ops.row(ctx, "select source = 'command line' from pg_settings where name = '"+endCommand+"'", &barred); err != nil {
+		return err
+	} else if barred {
 		return errors.New("an older release has started this server")
 	}
 	if err := s.clearShelves(); err != nil {

@@ -117,10 +117,10 @@ func (s *Server) skipSettings() (settings []string) {
 	if s.skipMark(recoverySignal) == nil {
 		return nil
 	}
-	for name := range fixed {
-		if strings.HasPrefix(name, "recovery_") && name != "recovery_target_timeline" {
+	for name, value := range fixed {
+		if strings.HasPrefix(name, "recovery_") && value == "" {
 			settings = append(settings, name+"=")
 		}
 	}
-	return append(settings, "restore_command=false", "recovery_target_timeline=current")
+	return append(settings, endCommand+"=", "restore_command=false", "recovery_target_timeline=current")
 }

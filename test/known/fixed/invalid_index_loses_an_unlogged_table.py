@@ -39,7 +39,7 @@ def steps(db):
     (db.dir / "db1/data/pgsql_tmp.holdfast.unlogged/obstacle").mkdir(parents=True)
     db.stop()
     said = (db.root / "up.log").read_text()
-    assert db.up.returncode == 1 and "public.computed" in said, f"holdfast up exited with {db.up.returncode}: {said[-500:]}"
+    assert db.up.returncode == 1 and "public.computed" in said.rpartition("this stop loses data")[2], f"holdfast up exited with {db.up.returncode}: {said[-500:]}"
 
 
 case(steps, replicas=0, settings={"max_prepared_transactions": "1"})
