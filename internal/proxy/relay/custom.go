@@ -10,7 +10,6 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/shared/effects"
@@ -118,17 +117,17 @@ func (s *Session) noteReads(stmts []effects.Statement, bind []byte) {
 }
 
 // checkNames says whether statements would find the custom settings of the session's backend as on one of its own.
-func (s *Session) checkNames(stmts []effects.Statement, bind []byte) reuse.Verdict {
+func (s *Session) checkNames(stmts []effects.Statement, bind []byte) flow.Step {
 	if b := s.backend; !b.triggers.MayRead(stmts) && !b.reuse.DefinesAny() {
-		return reuse.Verdict{}
+		return flow.Step{}
 	}
 	c := s.customs()
-	if v := c.CheckComputed(stmts, bind); v.Do != reuse.Proceed {
+	if v := c.CheckComputed(stmts, bind); v.Kind != flow.Proceed {
 		return v
 	}
 	if v, needsFresh := c.CheckUnnamed(stmts, bind, s.hiddenOn.homeFor(s)); needsFresh != nil {
 		return s.needing().NeedsFreshBackend(needsFresh)
-	} else if v.Do != reuse.Proceed {
+	} else if v.Kind != flow.Proceed {
 		return v
 	}
 	return c.CheckNames(stmts, bind)
@@ -154,7 +153,7 @@ func (s *Session) askUnnamed(stmts []effects.Statement, bind []byte) flow.Step {
 	if names != nil {
 		s.runAheadOf(stmts, func(role exchange.Role) { setbatch.Read((*sender)(s), names, role) })
 	}
-	return stepOf(v)
+	return v
 }
 
 // noteUnnamed follows a statement that is being executed.

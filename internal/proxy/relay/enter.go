@@ -50,7 +50,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	}
 	s.noteReads(stmts, bind)
 	needing := s.needing()
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(needing, stmts, bind)) || !s.take(stepOf(s.backend.reuse.CheckCompiled(needing, stmts))) || !s.take(s.backend.checkRoom()) {
+	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(needing, stmts, bind)) || !s.take(s.backend.reuse.CheckCompiled(needing, stmts)) || !s.take(s.backend.checkRoom()) {
 		return false
 	}
 	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.take(s.checkRows()) {

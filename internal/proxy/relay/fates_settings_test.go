@@ -1,7 +1,7 @@
 package relay
 
 var settingsFates = []fated{
-	{byItsParts, "freeText: watch mirror; Session: user; attempt: sets; restoration: putBack", ""},
+	{byItsParts, "freeText: watch mirror; Session: user; Needs: Needs; attempt: sets; restoration: putBack", ""},
 	{derived, "Settings: Settings Analyzer IdleTimeout Context Planned Storing Aspects agreed Schemas Isolation", "caches"},
 	{summedUp, "Doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "Doubts: newList", "made mayMake"},

@@ -17,11 +17,11 @@ func (s *Session) checkFit(r *reuse.Request, stmts []effects.Statement, bind []b
 		return flow.Step{}
 	}
 	b := s.backend
-	if v := b.reuse.CheckTempBuffers(r, &b.settings, stmts); v.Do != reuse.Proceed {
-		return stepOf(v)
+	if v := b.reuse.CheckTempBuffers(r, &b.settings, stmts); v.Kind != flow.Proceed {
+		return v
 	}
-	if v := b.reuse.CheckTemporarySchema(r, stmts); v.Do != reuse.Proceed {
-		return stepOf(v)
+	if v := b.reuse.CheckTemporarySchema(r, stmts); v.Kind != flow.Proceed {
+		return v
 	}
 	if next := s.checkText(stmts); next.Kind != flow.Proceed {
 		return next
@@ -29,13 +29,13 @@ func (s *Session) checkFit(r *reuse.Request, stmts []effects.Statement, bind []b
 	if next := s.checkShadowed(stmts); next.Kind != flow.Proceed {
 		return next
 	}
-	if v := s.checkNames(stmts, bind); v.Do != reuse.Proceed {
-		return stepOf(v)
+	if v := s.checkNames(stmts, bind); v.Kind != flow.Proceed {
+		return v
 	}
 	if !w.started && w.needs.Picky() && s.backend.Fit(s) == reuse.Replace {
-		return flow.RestartWith(reuse.Needs{})
+		return flow.RestartWith(flow.Needs{})
 	}
-	return stepOf(b.reuse.CheckModules(r, stmts, bind))
+	return b.reuse.CheckModules(r, stmts, bind)
 }
 
 // checkSchemaRights follows the checkout, which gives the backend the session's role.
@@ -51,32 +51,11 @@ func (s *Session) checkSchemaRights(stmts []effects.Statement, bind []byte) flow
 			}
 		})
 	}
-	return stepOf(v)
-}
-
-// stepOf returns the step that carries a verdict out.
-func stepOf(v reuse.Verdict) flow.Step {
-	switch v.Do {
-	case reuse.Restart:
-		return flow.RestartWith(v.Needs)
-	case reuse.RunOnPrimary:
-		return flow.Step{Kind: flow.RestartAsWrite}
-	case reuse.RunAlone:
-		return flow.Step{Kind: flow.RestartUnstacked}
-	case reuse.Reject:
-		return flow.RefuseWith(v.Err)
-	case reuse.GiveUp:
-		return flow.GiveUpWith(v.Err)
-	case reuse.AwaitReplies:
-		return flow.WaitUntil(flow.ForReplies)
-	case reuse.AwaitPin:
-		return flow.WaitUntil(flow.ForPin)
-	}
-	return flow.Step{}
+	return v
 }
 
 // require adds to the needs of the transaction's later attempts.
-func (s *Session) require(more reuse.Needs) {
+func (s *Session) require(more flow.Needs) {
 	if s.needing().Require(more); more.Startup != nil {
 		s.joinWithStartup(more.Startup)
 	}

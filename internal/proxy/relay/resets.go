@@ -112,7 +112,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) flow.Step {
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.
 	tells := w.snapshot && w.journal.Told() && effects.AnyQuery(stmts) ||
 		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
-	return stepOf(w.putBack.Check(stmts, tells, s.mayStartOver(), s.pin != 0))
+	return w.putBack.Check(stmts, tells, s.mayStartOver(), s.pin != 0)
 }
 
 func (s *Session) mayStartOver() bool {

@@ -3,7 +3,6 @@ package relay
 import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/proxy/relay/reuse"
 )
 
 // take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
@@ -47,7 +46,7 @@ func (s *Session) take(next flow.Step) bool {
 }
 
 // restart has the transaction begin again, on a backend that meets more needs.
-func (s *Session) restart(more reuse.Needs) {
+func (s *Session) restart(more flow.Needs) {
 	w := s.w
 	w.doubts.ForeseeAgain()
 	if w.started && !s.caughtUp() {

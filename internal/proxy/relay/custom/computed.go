@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/session"
@@ -86,9 +87,9 @@ func (c *Scope) foreignNames() []string {
 }
 
 // CheckComputed sees to it that such a read has a backend that the session can keep.
-func (c *Scope) CheckComputed(stmts []effects.Statement, bind []byte) reuse.Verdict {
+func (c *Scope) CheckComputed(stmts []effects.Statement, bind []byte) flow.Step {
 	if c.backendKnowsBest() || bind != nil && len(bind) == 0 {
-		return reuse.Verdict{}
+		return flow.Step{}
 	}
 	var earlier []string
 	for _, entry := range *c.Unknown {
@@ -99,21 +100,21 @@ func (c *Scope) CheckComputed(stmts []effects.Statement, bind []byte) reuse.Verd
 	starts := slices.Clip(c.Doubts.starts)
 	for i := range stmts {
 		if outline.ReadsComputed(&stmts[i], earlier) {
-			return reuse.Refuse(errBothComputed)
+			return flow.RefuseWith(errBothComputed)
 		}
 		if starts = append(starts, stmts[i].Makes...); !outline.ReadsComputed(&stmts[i], starts) {
 			continue
 		}
 		switch foreign := c.foreignNames(); {
 		case earlier != nil, foreign != nil && (!c.Source.Movable() || c.HadError):
-			return reuse.Refuse(errBothComputed)
+			return flow.RefuseWith(errBothComputed)
 		case foreign != nil:
-			return reuse.Move(reuse.Needs{Unset: append(foreign, reuse.AnyName)})
+			return flow.RestartWith(flow.Needs{Unset: append(foreign, reuse.AnyName)})
 		case !c.Pool.MayPin():
-			return reuse.Verdict{Do: reuse.AwaitPin}
+			return flow.WaitUntil(flow.ForPin)
 		}
 	}
-	return reuse.Verdict{}
+	return flow.Step{}
 }
 
 var errBothComputed = failure.Explained(failure.New(failure.CodeNotRunnable, "cannot tell whether a setting with a computed name is unset or empty"),

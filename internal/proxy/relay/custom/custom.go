@@ -1,7 +1,7 @@
 // Package custom knows which custom settings a session has made, so that each reads as NULL or as empty just as on a connection of its own.
 //
 // A shared backend knows the names of all its sessions, and code can make names that no analysis shows. Scope follows what
-// statements make, asks the backend where that is in doubt, and returns a reuse.Verdict on a read that could go wrong.
+// statements make, asks the backend where that is in doubt, and returns a flow.Step on a read that could go wrong.
 package custom
 
 import (

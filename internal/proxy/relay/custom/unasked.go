@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -62,27 +62,27 @@ const (
 
 // CheckUnnamed refuses those that the backend cannot be asked about, or finds the transaction another.
 // It may return the refusal for a transaction that needs a backend which has run no other session's code.
-func (c *Scope) CheckUnnamed(stmts []effects.Statement, bind []byte, home Home) (_ reuse.Verdict, needsFresh *wire.Error) {
+func (c *Scope) CheckUnnamed(stmts []effects.Statement, bind []byte, home Home) (_ flow.Step, needsFresh *wire.Error) {
 	for _, read := range c.unaskedReads(stmts, bind) {
 		askable := read.name != "" && (!c.Block || c.Queried || effects.AnyQuery(stmts)) // or the question would take the block's snapshot
 		switch {
 		case askable && (!read.own || home == Here):
 		case !read.own:
-			return reuse.Verdict{}, errMadeByAnother
+			return flow.Step{}, errMadeByAnother
 		case askable && c.Replica && home == Elsewhere:
-			return reuse.Verdict{Do: reuse.RunOnPrimary}, nil
+			return flow.Step{Kind: flow.RestartAsWrite}, nil
 		default:
-			return reuse.Refuse(errMadeUnseen(read.name)), nil
+			return flow.RefuseWith(errMadeUnseen(read.name)), nil
 		}
 	}
-	return reuse.Verdict{}, nil
+	return flow.Step{}, nil
 }
 
 // AskUnnamed asks about the others, once the backend has the session's state.
 // It may return names, which must be read first. stacked says that other requests share the backend.
-func (c *Scope) AskUnnamed(stmts []effects.Statement, bind []byte, home Home, stacked bool) (_ reuse.Verdict, ask []string) {
+func (c *Scope) AskUnnamed(stmts []effects.Statement, bind []byte, home Home, stacked bool) (_ flow.Step, ask []string) {
 	if c.Failed || home != Here && c.Triggers.by.IsFreeFor(c.User) {
-		return reuse.Verdict{}, nil
+		return flow.Step{}, nil
 	}
 	var unread []string
 	values := map[unaskedRead]*string{}
@@ -97,11 +97,11 @@ func (c *Scope) AskUnnamed(stmts []effects.Statement, bind []byte, home Home, st
 	}
 	switch {
 	case len(values) == 0:
-		return reuse.Verdict{}, nil
+		return flow.Step{}, nil
 	case stacked:
-		return reuse.Verdict{Do: reuse.RunAlone}, nil
+		return flow.Step{Kind: flow.RestartUnstacked}, nil
 	case unread != nil:
-		return reuse.Verdict{Do: reuse.AwaitReplies}, namesOf(values)
+		return flow.WaitUntil(flow.ForReplies), namesOf(values)
 	}
 	var emptied []string
 	for read, value := range values {
@@ -119,7 +119,7 @@ func (c *Scope) AskUnnamed(stmts []effects.Statement, bind []byte, home Home, st
 		c.Triggers.asked = outline.SortedUnion(c.Triggers.asked, []string{read.name})
 	}
 	if emptied != nil {
-		return reuse.Refuse(errMadeUnseen(slices.Min(emptied))), nil
+		return flow.RefuseWith(errMadeUnseen(slices.Min(emptied))), nil
 	}
 	return c.CheckNames(stmts, bind), nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
@@ -183,30 +184,30 @@ func (c *Scope) backendKnowsBest() bool {
 }
 
 // CheckNames says whether statements would find the custom settings of the session's backend as on one of its own.
-func (c *Scope) CheckNames(stmts []effects.Statement, bind []byte) reuse.Verdict {
+func (c *Scope) CheckNames(stmts []effects.Statement, bind []byte) flow.Step {
 	unknown := c.unknownReads(stmts, bind)
 	// What only this attempt has left unknown, another backend can show.
 	if len(unknown) > 0 && (!c.Source.Movable() || c.HadError || slices.ContainsFunc(unknown, c.Settings.Has) || slices.ContainsFunc(unknown, c.Unknown.MayHaveComputed)) {
-		return reuse.Refuse(c.refusalOfUnknown(unknown))
+		return flow.RefuseWith(c.refusalOfUnknown(unknown))
 	}
 	if !c.Backend.DefinesAny() || c.backendKnowsBest() {
-		return reuse.Verdict{}
+		return flow.Step{}
 	}
 	// A backend that was chosen for lacking a name can have had it only from this attempt.
 	sought := func(name string) bool { return c.Started && !c.Needs.Spare && slices.Contains(c.Needs.Unset, name) }
 	names := append(slices.DeleteFunc(c.misread(stmts, bind), sought), unknown...)
 	switch movable := c.Source.Movable(); {
 	case !movable && len(names) > 0:
-		return reuse.Refuse(c.refusalOfMisread(names))
+		return flow.RefuseWith(c.refusalOfMisread(names))
 	case !movable:
-		return reuse.Verdict{}
+		return flow.Step{}
 	case !c.Request.InputDropped(): // or it could not start over, and is not failed on a mere chance
 		names = append(names, slices.DeleteFunc(c.mayMisread(stmts, bind), sought)...)
 	}
 	if spare := c.precautions(stmts, bind); len(names)+len(spare) > 0 {
-		return reuse.Move(reuse.Needs{Unset: append(names, spare...), Spare: len(names) == 0})
+		return flow.RestartWith(flow.Needs{Unset: append(names, spare...), Spare: len(names) == 0})
 	}
-	return reuse.Verdict{}
+	return flow.Step{}
 }
 
 // NoteUnsetReads has later transactions prepared for what these statements read without the session having made it.

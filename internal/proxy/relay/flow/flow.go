@@ -4,7 +4,6 @@
 package flow
 
 import (
-	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/wire"
 )
 
@@ -36,7 +35,7 @@ func (w Wait) IsUnlimited() bool { return w <= ForRoom }
 type Step struct {
 	Kind  Kind
 	Until Wait        // of WaitFor
-	Needs reuse.Needs // that a Restart adds to the transaction's
+	Needs Needs       // that a Restart adds to the transaction's
 	Err   *wire.Error // of Raise, Refuse and GiveUp
 }
 
@@ -58,8 +57,8 @@ const (
 	GiveUp           // the transaction
 )
 
-func WaitUntil(event Wait) Step         { return Step{Kind: WaitFor, Until: event} }
-func RestartWith(more reuse.Needs) Step { return Step{Kind: Restart, Needs: more} }
+func WaitUntil(event Wait) Step   { return Step{Kind: WaitFor, Until: event} }
+func RestartWith(more Needs) Step { return Step{Kind: Restart, Needs: more} }
 
 // RaiseWith, RefuseWith and GiveUpWith proceed if e is nil.
 func RaiseWith(e *wire.Error) Step  { return failWith(Raise, e) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -184,12 +185,12 @@ func (c *compiled) noteDeclared(r *Request, names []string) {
 
 // CheckCompiled says whether the statements may run the functions of the session's backend, and notes what they
 // will compile if so. Only a read knows at its start that it can move later.
-func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) Verdict {
+func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step {
 	c := &b.compiled
 	if r.Failed && r.Started {
-		return Verdict{}
+		return flow.Step{}
 	}
-	var more Needs
+	var more flow.Needs
 	var declares []string
 	compiles, runsCode, foresees := false, false, !r.Started && !r.Read && r.Pin == 0 && r.Greeted
 	for i := range stmts {
@@ -231,7 +232,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) Verdict {
 			}
 		}
 		r.User.compilesAnew = r.User.compilesAnew && !foresees && (r.Started || !runsCode)
-		return Verdict{}
+		return flow.Step{}
 	case !r.Source.Movable():
 		b.Taint()
 	case !r.Needs.Path && !c.suits(r, nil):
@@ -240,7 +241,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) Verdict {
 		more.NoPath = true
 	}
 	if r.Source.Movable() {
-		return Move(more)
+		return flow.RestartWith(more)
 	}
 	if r.Pin != 0 {
 		r.DB.pins.unforeseeable = true
@@ -248,7 +249,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) Verdict {
 	if r.Flags&effects.Schema != 0 {
 		r.DB.retyping = retyping{c.opener, r.Now + 10*time.Minute}
 	}
-	return Refuse(errCompiledForAnother)
+	return flow.RefuseWith(errCompiledForAnother)
 }
 
 // switchesUnseen reports whether statements may compile a function under a dialect or a role that is theirs alone, and that no choice records.
@@ -335,9 +336,9 @@ func (r *Request) SeeksFresh() bool {
 }
 
 // NeedsFreshBackend moves the transaction to a backend that has run no other session's code, or else the session's next.
-func (r *Request) NeedsFreshBackend(refusal *wire.Error) Verdict {
+func (r *Request) NeedsFreshBackend(refusal *wire.Error) flow.Step {
 	if r.User.compilesAnew = true; r.Source.Movable() {
-		return Move(Needs{})
+		return flow.RestartWith(flow.Needs{})
 	}
-	return Refuse(refusal)
+	return flow.RefuseWith(refusal)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -18,18 +19,10 @@ const (
 	Replace                // no SQL will do, so it takes another backend
 )
 
-// Needs is what a transaction asks of its backend, beyond what its session always does.
+// Needs is all that a transaction has come to ask of its backend.
 type Needs struct {
-	Unset   []string // custom settings that it must never have had
-	Startup []string // it must have logged in with the session's values of these settings
-	NoTemp  bool     // it must have had no temporary table, which fixes temp_buffers
-	Path    bool     // it must have compiled no function whose types another search path chose
-	NoPath  bool     // nor any whose types a search path did, since the transaction changes its own
-	Modules bool     // it has started over to load a module first
-	Spare   bool     // Unset is only a precaution, and not worth a login that fails
-
-	NoTempSchema bool // it must have no temporary schema, or the session one of its own
-	likesFresh   bool // see wouldLikeFresh
+	flow.Needs
+	likesFresh bool // see wouldLikeFresh
 }
 
 // Picky reports whether a backend can fail them for good.
@@ -38,7 +31,7 @@ func (n *Needs) Picky() bool {
 }
 
 // Require adds to the needs of the transaction's later attempts.
-func (r *Request) Require(more Needs) {
+func (r *Request) Require(more flow.Needs) {
 	n := r.Needs
 	if len(more.Unset) > 0 {
 		n.Spare = more.Spare && (n.Spare || len(n.Unset) == 0)
@@ -78,19 +71,19 @@ func (b *Backend) Fit(r *Request, o Offer) Fitness {
 }
 
 // CheckTempBuffers moves a transaction whose temp_buffers the backend, which has those settings, would refuse.
-func (b *Backend) CheckTempBuffers(r *Request, held *session.Settings, stmts []effects.Statement) Verdict {
+func (b *Backend) CheckTempBuffers(r *Request, held *session.Settings, stmts []effects.Statement) flow.Step {
 	const name = "temp_buffers"
 	if r.Started || r.Pin != 0 || r.Needs.NoTemp || !b.usedTemp {
-		return Verdict{}
+		return flow.Step{}
 	}
 	want, wanted := r.Settings.Get(name)
 	have, _ := held.Get(name)
 	if wanted && want != have || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return slices.Contains(st.Sets, effects.Setting{Name: name})
 	}) {
-		return Move(Needs{NoTemp: true})
+		return flow.RestartWith(flow.Needs{NoTemp: true})
 	}
-	return Verdict{}
+	return flow.Step{}
 }
 
 // UsesUpBackend reports whether statements may leave what nobody can name, or run code that makes a temporary object.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
@@ -65,15 +66,15 @@ func (b *Backend) NoteLateModules(r *Request, stmts []effects.Statement, bind []
 }
 
 // CheckModules starts such a block over.
-func (b *Backend) CheckModules(r *Request, stmts []effects.Statement, bind []byte) Verdict {
+func (b *Backend) CheckModules(r *Request, stmts []effects.Statement, bind []byte) flow.Step {
 	switch {
 	case !b.loadsTooEarly(r, stmts, bind):
 	case r.Server.MayStartOver() && !r.Needs.Modules:
-		return Move(Needs{Modules: true})
+		return flow.RestartWith(flow.Needs{Modules: true})
 	case r.Snapshot:
-		return Refuse(errModuleUnloaded)
+		return flow.RefuseWith(errModuleUnloaded)
 	}
-	return Verdict{}
+	return flow.Step{}
 }
 
 var errModuleUnloaded = failure.Explained(failure.Because(replay.BackendUnfit, failure.New(failure.CodeSerialization, "the module of this setting has yet to be loaded")),

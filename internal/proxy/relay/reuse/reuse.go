@@ -2,7 +2,7 @@
 //
 // Sessions leave things on a connection that no SQL takes away, or that only a scrub does: compiled functions, plans, a
 // temporary schema, the names of custom settings, libraries. Backend records those, and who left them. Its checks
-// compare that with a Request, and return a Verdict for the relay to carry out.
+// compare that with a Request, and return a flow.Step for the relay to carry out.
 package reuse
 
 import (

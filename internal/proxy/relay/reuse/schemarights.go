@@ -6,6 +6,7 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -53,7 +54,7 @@ func NeedRights(stmts []effects.Statement) bool {
 
 // CheckSchemaRights follows the checkout, which gives the backend the session's role.
 // It may return lists of rights, for each of which RightsQuestion must be sent. stacked says that other requests share the backend.
-func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind []byte, stacked bool) (_ Verdict, lists [][]byte) {
+func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind []byte, stacked bool) (_ flow.Step, lists [][]byte) {
 	const most = 4096
 	var declaring []*effects.Statement
 	for i := range stmts {
@@ -65,7 +66,7 @@ func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind 
 		b.plans.schemas.asked = nil // the question may have been skipped
 	}
 	if declaring == nil {
-		return Verdict{}, nil
+		return flow.Step{}, nil
 	}
 	use, rights, who := &b.plans.schemas, &r.Class.rights, b.plans.present(r, ofRole)
 	if slices.ContainsFunc(stmts, SetsRole) {
@@ -93,7 +94,7 @@ func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind 
 		}
 	}
 	if doubted != nil && stacked {
-		return Verdict{Do: RunAlone}, nil
+		return flow.Step{Kind: flow.RestartUnstacked}, nil
 	}
 	if use.asked == nil {
 		use.closed = nil
@@ -104,7 +105,7 @@ func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind 
 				use.asked, lists = append(use.asked, needs.Hash), append(lists, needs.Lists)
 			}
 		}
-		return Verdict{Do: AwaitReplies}, lists
+		return flow.WaitUntil(flow.ForReplies), lists
 	}
 	if use.asked = nil; use.by == nil {
 		use.by = map[uint32]Choice{}
@@ -116,7 +117,7 @@ func (b *Backend) CheckSchemaRights(r *Request, stmts []effects.Statement, bind 
 			use.by[schema] = by
 		}
 	}
-	return Verdict{}, nil
+	return flow.Step{}, nil
 }
 
 // RightsQuestion returns the statement that finds the schemas which are closed to the session.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -141,25 +142,25 @@ func (r *Request) pathMakesTempSchema() bool {
 }
 
 // CheckTemporarySchema keeps statements from a temporary schema that they could see, and that is not their session's.
-func (b *Backend) CheckTemporarySchema(r *Request, stmts []effects.Statement) Verdict {
+func (b *Backend) CheckTemporarySchema(r *Request, stmts []effects.Statement) flow.Step {
 	if !b.temp.exists || r.User.hasTempSchema || r.Pin&session.TemporaryObjects != 0 || b.temp.askedBy == r.User {
-		return Verdict{}
+		return flow.Step{}
 	}
 	if !r.Started && r.Pin == 0 && b.temp.showsTo(r) { // it has been sent behind another session
-		return Move(Needs{})
+		return flow.RestartWith(flow.Needs{})
 	}
 	for i := range stmts {
 		switch st := &stmts[i]; {
 		case makesTempSchema(st):
-			return Verdict{}
+			return flow.Step{}
 		case st.Traits&effects.ShowsTemporarySchema == 0 && (st.Traits&effects.ComparesTemporarySchema == 0 || r.Started || !r.Source.Movable()):
 		case r.Source.Movable():
-			return Move(Needs{NoTempSchema: true})
+			return flow.RestartWith(flow.Needs{NoTempSchema: true})
 		default:
-			return Refuse(errTemporarySchema)
+			return flow.RefuseWith(errTemporarySchema)
 		}
 	}
-	return Verdict{}
+	return flow.Step{}
 }
 
 var errTemporarySchema = failure.Explained(failure.New(failure.CodeNotRunnable, "cannot tell that the session has no temporary schema"),

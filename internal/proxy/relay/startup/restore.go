@@ -5,8 +5,8 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/setbatch"
 	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/replay"
@@ -120,16 +120,16 @@ func (r *Restoration) TookSnapshot() bool { return r.early != nil && !r.queried 
 
 // Check then starts the transaction over before its client could tell, or before it no longer can.
 // tells says that the statements would, and mayStartOver that it still can.
-func (r *Restoration) Check(stmts []effects.Statement, tells, mayStartOver, pinned bool) reuse.Verdict {
+func (r *Restoration) Check(stmts []effects.Statement, tells, mayStartOver, pinned bool) flow.Step {
 	switch {
 	case mayStartOver && (tells || !effects.AnyQuery(stmts) && effects.AnyOf(stmts, outline.Markable|effects.Holds)):
-		return reuse.Move(reuse.Needs{Startup: r.early})
+		return flow.RestartWith(flow.Needs{Startup: r.early})
 	case tells && pinned:
-		return reuse.Refuse(ErrSnapshotTaken)
+		return flow.RefuseWith(ErrSnapshotTaken)
 	case tells:
-		return reuse.Verdict{Do: reuse.GiveUp, Err: ErrSnapshotTaken}
+		return flow.GiveUpWith(ErrSnapshotTaken)
 	}
-	return reuse.Verdict{}
+	return flow.Step{}
 }
 
 type startupValue struct {
