@@ -9,14 +9,12 @@ import (
 // CountAgentCall counts a call that the World makes.
 func (r *Relay) CountAgentCall() { r.counters.AgentCalls++ }
 
-var (
-	waitNames = [...]string{
-		flow.Running: "active", flow.ForInput: "idle in transaction", flow.ForReplies: "active", flow.ForRoom: "active",
-		flow.ForPrimary: "waiting for a primary", flow.ForFresh: "waiting for a replica", flow.ForBackend: "waiting for a backend",
-		flow.ForPin: "waiting for a backend", flow.ForSafe: "waiting for the quorum", flow.ForVerdict: "recovering", flow.ForTask: "active", flow.ForParser: "active",
-		flow.ForHub: "waiting for a backend", flow.ForNews: "active", flow.ForDelegate: "active",
-	}
-)
+var waitNames = [...]string{
+	flow.Running: "active", flow.ForInput: "idle in transaction", flow.ForReplies: "active", flow.ForRoom: "active",
+	flow.ForPrimary: "waiting for a primary", flow.ForFresh: "waiting for a replica", flow.ForBackend: "waiting for a backend",
+	flow.ForPin: "waiting for a backend", flow.ForSafe: "waiting for the quorum", flow.ForVerdict: "recovering", flow.ForTask: "active", flow.ForParser: "active",
+	flow.ForHub: "waiting for a backend", flow.ForNews: "active", flow.ForDelegate: "active",
+}
 
 // Snapshot copies the relay's state, but for its sessions.
 func (r *Relay) Snapshot() oversight.Snapshot {
@@ -96,19 +94,9 @@ func (r *Relay) DescribeClients() []oversight.ClientInfo {
 
 // countOver counts a transaction whose client has its result.
 func (r *Relay) countOver(w *work) {
-	c := &r.counters
-	if c.Requests += uint64(w.train.Joined()); w.executed {
-		c.Transactions += 1 + uint64(w.train.Joined())
-		if w.replica {
-			c.ReplicaReads += 1 + uint64(w.train.Joined())
-		} else if w.plan.Read() {
-			c.PrimaryReads++
-		}
-		if b := w.request.Backend; (w.replica || w.plan.Read()) && b != nil && backendOf(b).inZone() {
-			c.ZoneReads += 1 + uint64(w.train.Joined())
-		}
-	}
-	if w.history.Recovered() && w.history.Replays() > 0 {
-		c.Rescued++
-	}
+	read, b := w.plan.Read(), w.request.Backend
+	r.counters.CountEnding(oversight.Ending{
+		Joined: w.train.Joined(), Executed: w.executed, Read: read, OnReplica: w.replica,
+		InZone: w.executed && (w.replica || read) && b != nil && backendOf(b).inZone(), Rescued: w.history.Recovered() && w.history.Replays() > 0,
+	})
 }

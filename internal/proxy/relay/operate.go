@@ -88,7 +88,7 @@ func (r *Relay) DrainShare(share float64) {
 	r.tick()
 	r.orders.Drain(share)
 	for _, s := range r.sessions {
-		if s.w == nil && s.r.orders.Drains(s.key) {
+		if s.w == nil && r.orders.Drains(s.key) {
 			s.becameIdle()
 		}
 	}

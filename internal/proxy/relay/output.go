@@ -163,7 +163,7 @@ func (s *Session) ready() {
 	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
 		w.clock.EndWait()
 		w.answeredTo = w.Pos()
-		s.r.counters.Requests++
+		s.r.counters.CountRequest()
 		if w.clock.Began() > 0 {
 			s.r.counters.Latency.Add(s.r.now - w.clock.Began())
 			s.keepPlace()

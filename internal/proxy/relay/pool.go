@@ -242,3 +242,10 @@ func (s *Session) tendRescue() {
 		r.sched.Enqueue(req, r.now)
 	}
 }
+
+// changeHands gives a backend that one session has to itself to another, as it is.
+func (b *Backend) changeHands(from, to *Session) {
+	from.backend, to.backend = nil, b
+	b.users, b.lastUser = []*Session{to}, to
+	b.reuse.HandOver(&from.user, &to.user)
+}

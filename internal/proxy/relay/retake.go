@@ -174,12 +174,9 @@ func (c *lockClaim) handOver() {
 
 // passBackend moves a backend, with the advisory locks on it, from one session to another.
 func passBackend(from, to *Session) {
-	b := from.backend
-	from.backend, to.backend = nil, b
+	from.backend.changeHands(from, to)
 	from.setPin(0)
 	to.setPin(session.AdvisoryLocks)
-	b.users, b.lastUser = []*Session{to}, to
-	b.reuse.HandOver(&from.user, &to.user)
 	to.kept.Touch()
 }
 

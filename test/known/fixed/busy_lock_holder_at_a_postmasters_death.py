@@ -3,7 +3,7 @@
 Steps: a connection comes from an address that is not the loopback's. Its backend is stopped, as if it were waiting for a core, and is sent some bytes. The postmaster is killed.
 The case looks at the connection, since the rest of a claim has time limits.
 Expected: it ends with an orderly close.
-Before: it was reset. A reset may follow a lost FATAL, so noteHangUp (internal/proxy/relay/lifesigns.go) allowed no claim, and a holder got FATAL 08006.
+Before: it was reset. A reset may follow a lost FATAL, so HungUp (internal/proxy/relay/lifesigns) allowed no claim, and a holder got FATAL 08006.
 """
 
 import re

@@ -3,7 +3,7 @@
 Steps: with array_nulls = off, a session declares a held cursor over ARRAY['a', NULL], changes its time zone, and fetches.
 Expected: {a,NULL}.
 Before: {a,"NULL"}.
-Cause: ReadBack (internal/proxy/relay/cursors/rows.go) has a backend read the kept text back under the session's settings; copyCursor does not know array_nulls.
+Cause: ReadBack (internal/proxy/relay/cursors/rows.go) has a backend read the kept text back under the session's settings; Kept.Copy does not know array_nulls.
 """
 
 from lib import ask, case, failed

@@ -92,3 +92,33 @@ func (c *Counters) LogVerdict(log *slog.Logger, d control.Doubt, v control.Verdi
 	*counter++
 	log.Info("commit in doubt", append(attrs, "verdict", verdict)...)
 }
+
+// CountRequest counts one that has been answered.
+func (c *Counters) CountRequest() { c.Requests++ }
+
+// Ending is a transaction whose client has its result.
+type Ending struct {
+	Joined          int // later requests that have gone with it
+	Executed        bool
+	Read, OnReplica bool
+	InZone          bool // it is a read that was served in the proxy's zone
+	Rescued         bool // by a replay
+}
+
+// CountEnding counts one.
+func (c *Counters) CountEnding(e Ending) {
+	if c.Requests += uint64(e.Joined); e.Executed {
+		all := 1 + uint64(e.Joined)
+		if c.Transactions += all; e.OnReplica {
+			c.ReplicaReads += all
+		} else if e.Read {
+			c.PrimaryReads++
+		}
+		if e.InZone {
+			c.ZoneReads += all
+		}
+	}
+	if e.Rescued {
+		c.Rescued++
+	}
+}
