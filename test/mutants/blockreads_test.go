@@ -23,7 +23,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{"proxy/relay/proof/visible.go", "floor: s.floor,", "floor: 1,", bySimulation},
 		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
 		{errand, "at == Done && !isWholeResult(e.reply) || ", "", byServers + "replies"},
-		{delegate, ", delegated: read.Bind", "", byServers + "replies"},
+		{delegate, ", Delegated: read.Bind", "", byServers + "replies"},
 		{analysis, " && !w.leadsToTables", "", byAnalysis},
 		{analysis, " && s.Flags == 0", "", byAnalysis},
 		{analysis, "if !w.cteReads[n] {", "if true {", byAnalysis},

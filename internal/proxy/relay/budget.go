@@ -1,10 +1,7 @@
 package relay
 
 func (r *Relay) report() {
-	wanted := r.sched.Wanted() + r.pinned/3 + r.pinWaiters
-	if len(r.active) > 0 {
-		wanted = max(wanted, r.pinned+1)
-	}
+	wanted := r.usage.Wanted(r.sched.Wanted(), r.pinned, len(r.active) > 0)
 	if !r.usage.Due(&r.view, r.now, wanted, len(r.backends)) {
 		return
 	}

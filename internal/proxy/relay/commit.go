@@ -283,7 +283,7 @@ func (s *Session) finish() {
 		b.reuse.SettleTempSchema(s.needing(), w.holdings.Read(), w.commit.Failed())
 	}
 	b.reuse.Finish(w.flags, s.pin)
-	s.observeCost()
+	w.observeCost(&s.backend.Backend, s.r.now)
 
 	if s.pin == 0 {
 		s.release()

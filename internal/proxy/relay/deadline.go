@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 )
 
@@ -69,7 +70,10 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		case step == deadline.LeaveQueue:
 			s.fail(failure.NoBackend)
 		case w.wait == flow.ForBackend:
-			s.tendRescue()
+			if placing.NeedsRescue(turn, &s.class.Primary, r.now-w.since) && s.isClients() &&
+				placing.Rescues(w.first, w.HasBlock(), s.told == nil && !s.class.logins.Private(), r.sched.WaitsForLocks()) {
+				placing.Rescue(turn, &r.sched, r.now)
+			}
 			s.leaveStalledPool()
 		}
 	case flow.ForVerdict:
@@ -104,7 +108,7 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			s.fail(failure.NotReplayed(replay.TooSlow))
 		}
 	case flow.ForPin:
-		if r.pinWaiters++; s.mayPin() {
+		if r.usage.CountPinWaiter(); s.mayPin() {
 			s.wake()
 		} else if s.told == nil {
 			s.checkLoginWait()

@@ -112,7 +112,7 @@ func (s *Session) waitAtGate() {
 		s.timedOut()
 		return
 	}
-	r.gated = append(r.gated, s.park(flow.ForPrimary))
+	r.keepAtGate(s.park(flow.ForPrimary))
 }
 
 // checkTerms holds statements to the terms on which the attempt was started, which a change of the catalog can break.

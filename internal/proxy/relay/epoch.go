@@ -99,6 +99,9 @@ func (r *Relay) claimCarried() {
 	}
 }
 
+// keepAtGate takes a session that waits for a primary, a catalog or the end of a pause.
+func (r *Relay) keepAtGate(w waiter) { r.gated = append(r.gated, w) }
+
 // resume lets in the sessions that have waited for a primary, oldest request
 // first. Those who came while the last lease was still live have waited the
 // longest, but were the last to reach the gate.

@@ -166,7 +166,9 @@ func (s *Session) ready() {
 		s.r.counters.CountRequest()
 		if w.clock.Began() > 0 {
 			s.r.counters.Latency.Add(s.r.now - w.clock.Began())
-			s.keepPlace()
+			q := s.timing()
+			q.End()
+			s.place.Keep(&w.turn, &s.r.sched, q, w.request.Line == &s.class.Primary)
 			w.clock.Answered()
 		}
 	}

@@ -18,7 +18,9 @@ import (
 // sendAtCheckout gives the backend the session's state, and begins its block.
 func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
 	if s.knock(); !s.prelude(stmts, bind) {
-		s.limitTime(stmts)
+		if s.w.seat.Limit(stmts) {
+			s.run(sqlLimitTime, exchange.Support).readAs(exchange.TimeLimited)
+		}
 	}
 	s.returnCursors(stmts, bind, true)
 	s.lendSequencesAhead(stmts)

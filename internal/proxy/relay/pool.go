@@ -61,13 +61,6 @@ func (s *Session) ask(req pool.Request) {
 	}
 }
 
-// keepPlace notes the end of a request, before readyAt does.
-func (s *Session) keepPlace() {
-	r, w := s.r, s.w
-	s.carried.EndRequest(&w.clock, r.now, r.cfg.Hold)
-	s.place.Keep(&w.turn, &r.sched, w.clock.Began(), s.readyAt, r.now, w.request.Line == &s.class.Primary)
-}
-
 // asker is all that the scheduler and the survey may ask of a session.
 type asker Session
 
@@ -232,20 +225,20 @@ func (r *Relay) aboutToPin() (n int) {
 	return n
 }
 
-// tendRescue follows a wait for a backend.
-func (s *Session) tendRescue() {
-	r, req := s.r, &s.w.request
-	if r.now-s.w.since >= placing.RescueAfter && !req.Rescues && req.Line == &s.class.Primary && s.isClients() &&
-		placing.Rescues(s.w.first, s.w.HasBlock(), s.told == nil && !s.class.logins.Private(), r.sched.WaitsForLocks()) {
-		req.Cancel()
-		req.Urgent, req.Rescues, req.Picky = true, true, false
-		r.sched.Enqueue(req, r.now)
-	}
-}
-
 // changeHands gives a backend that one session has to itself to another, as it is.
 func (b *Backend) changeHands(from, to *Session) {
 	from.backend, to.backend = nil, b
 	b.users, b.lastUser = []*Session{to}, to
 	b.reuse.HandOver(&from.user, &to.user)
+}
+
+// evacuate retires a backend and returns the sessions that were on it.
+func (b *Backend) evacuate() []*Session {
+	users := b.users
+	b.users = nil
+	for _, s := range users {
+		s.backend = nil
+	}
+	b.retire()
+	return users
 }

@@ -56,17 +56,6 @@ func (b *Backend) served() *Session {
 	return nil
 }
 
-// evacuate retires a backend and returns the sessions that were on it.
-func (b *Backend) evacuate() []*Session {
-	users := b.users
-	b.users = nil
-	for _, s := range users {
-		s.backend = nil
-	}
-	b.retire()
-	return users
-}
-
 // misfit gives up a backend that has refused a message of the proxy's own
 // before the client's request could run.
 func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {

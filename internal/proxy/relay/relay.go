@@ -160,7 +160,6 @@ type Relay struct {
 	lone         placing.Lone
 	zone         route.Zone
 	servingSince time.Duration
-	pinWaiters   int // as of the last sweep
 	resetting    int // calls that reset standbys' counters, under way
 	hubNews      bool
 
@@ -314,7 +313,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	if !r.serving() && r.now > r.frontier.Heard()+r.holdLimit()-time.Second {
 		r.abandonSilentPrimary()
 	}
-	r.pinWaiters = 0
+	r.usage.BeginSweep()
 	for i := len(r.active) - 1; i >= 0; i-- {
 		if i < len(r.active) {
 			s := r.active[i]

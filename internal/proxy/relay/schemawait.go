@@ -44,7 +44,8 @@ func (s *Session) refreshForCheck() bool {
 	}
 	if b.checks.WorthWaiting(&r.frontier, r.visibility.Visible(), db.Refreshes().Next(), r.now) {
 		waiting := s.park(flow.ForTask)
-		r.unshown, r.rejudging = append(r.unshown, waiting), append(r.rejudging, waiting)
+		r.awaitVisible(waiting)
+		r.rejudging = append(r.rejudging, waiting)
 		return false
 	}
 	needed, _ := b.checks.Needed()
@@ -112,8 +113,7 @@ func (s *Session) noteEnd() {
 		s.noteParameters()
 	}
 	if w.plan.Read() && w.check != 0 {
-		s.observeCost()
-		w.shape = nil
+		w.observeCostEarly(&s.backend.Backend, s.r.now)
 	}
 }
 

@@ -105,7 +105,8 @@ func (s *Session) Start(link Link, who Identity) {
 	r := s.r
 	r.tick()
 	s.client.Attach(link)
-	s.since, s.class, s.seen = r.now, r.join(who), proof.NewSight(&r.frontier)
+	s.since, s.class = r.now, r.join(who)
+	s.seen.SawPrimary(&r.frontier)
 	s.key = r.newKey()
 	r.enrol(s)
 	r.counters.Logins++

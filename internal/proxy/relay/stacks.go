@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
@@ -54,13 +55,19 @@ func (b *Backend) markStart(s *Session) {
 	}
 }
 
-// observeCost tells the scheduler how long the attempt kept its backend.
-func (s *Session) observeCost() {
-	if w := s.w; w.shape != nil {
-		if s.backend.Learn(&w.request, w.sentAt, s.r.now, w.seat.Shared()); w.plan.Read() && w.journal.Told() {
+// observeCost tells the scheduler how long the attempt has kept a backend.
+func (w *work) observeCost(b *pool.Backend, now time.Duration) {
+	if w.shape != nil {
+		if b.Learn(&w.request, w.sentAt, now, w.seat.Shared()); w.plan.Read() && w.journal.Told() {
 			w.shape.Unstack() // its result was too large to hold
 		}
 	}
+}
+
+// observeCostEarly is for a read that is over, and stays on its backend for a check. That time is not its own.
+func (w *work) observeCostEarly(b *pool.Backend, now time.Duration) {
+	w.observeCost(b, now)
+	w.shape = nil
 }
 
 // unblockStacks moves reads from behind one that is slow, or has a slow reader.

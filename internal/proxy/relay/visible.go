@@ -9,10 +9,13 @@ func (s *Session) primaryShowsEnough() bool {
 		return true
 	}
 	s.timing().BeginWait()
-	r.unshown = append(r.unshown, s.park(flow.ForPrimary))
+	r.awaitVisible(s.park(flow.ForPrimary))
 	r.frontier.ReadTicket()
 	return false
 }
+
+// awaitVisible wakes a session at the first answer of the agent by which the primary shows all that it has seen.
+func (r *Relay) awaitVisible(w waiter) { r.unshown = append(r.unshown, w) }
 
 // noteVisible acts on an answer of the agent.
 func (r *Relay) noteVisible() {
@@ -23,7 +26,7 @@ func (r *Relay) noteVisible() {
 		switch {
 		case !waiting.valid():
 		case !r.visibility.ShowsEnough(&waiting.s.seen):
-			r.unshown = append(r.unshown, waiting)
+			r.awaitVisible(waiting)
 		default:
 			waiting.wake()
 		}

@@ -31,8 +31,8 @@ func TestThoseWhoWaitToPinLeaveABackendForOtherWork(t *testing.T) {
 		}
 	}
 	w.wait(time.Second)
-	if w.relay.pinWaiters >= len(waiters)-share {
-		t.Errorf("%d still wait", w.relay.pinWaiters)
+	if w.relay.usage.PinWaiters() >= len(waiters)-share {
+		t.Errorf("%d still wait", w.relay.usage.PinWaiters())
 	}
 }
 

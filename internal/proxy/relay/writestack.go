@@ -4,7 +4,6 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/shared/effects"
 )
 
 // stackWrites gives a backend to a write that may be stacked, and to those behind it that no idle backend is left for.
@@ -28,13 +27,6 @@ func (r *Relay) stackWrites(s *Session, b *Backend) {
 		}
 		last.lead()
 		s = sessionOf(next)
-	}
-}
-
-// limitTime comes ahead of the first message of a write that leads, and after any loan.
-func (s *Session) limitTime(stmts []effects.Statement) {
-	if s.w.seat.Limit(stmts) {
-		s.run(sqlLimitTime, exchange.Support).readAs(exchange.TimeLimited)
 	}
 }
 

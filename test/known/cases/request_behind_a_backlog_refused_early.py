@@ -3,7 +3,7 @@
 Steps: the only node is frozen. A client sends 280 INSERTs of 1 KB at once, each with its Sync, and 5 s later one more. With CONTROL=1 it first sends 60.
 Expected: the last is refused only after it has waited.
 Today: it gets 57P03 with the others, after half of its time. It has had no effect.
-Cause: a session stops reading after 256 KiB, and noteArrival (internal/proxy/relay/deadline/arrivals.go) dates all that its socket then holds from that moment.
+Cause: a session stops reading after 256 KiB, and NoteArrival (internal/proxy/relay/deadline/arrivals.go) dates all that its socket then holds from that moment.
 """
 
 import os

@@ -30,10 +30,8 @@ func (c *Client) NoteMessage(kind byte, skipped bool) {
 	}
 }
 
-// EndRequest comes before the request's clock is stopped.
-func (c *Client) EndRequest(clock *Clock, now, hold time.Duration) {
-	c.preamble.end(now-cmp.Or(clock.began, now), hold/2)
-}
+// End comes before the request's clock is stopped.
+func (q Request) End() { q.Client.preamble.end(q.Now-cmp.Or(q.Clock.began, q.Now), q.Hold/2) }
 
 // end follows a request that took that long. One that ran nothing has waited for all of it, if only behind a slow commit. A longer time was a lock's.
 func (p *preamble) end(took, longest time.Duration) {

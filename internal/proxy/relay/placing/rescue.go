@@ -4,14 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/shared/effects"
 )
 
 // A request that may end others' waits goes first. If it still gets no backend, it may have the pool's spare one.
 
-// RescueAfter is how long it waits for one within the share.
-const RescueAfter = time.Second
+// rescueAfter is how long it waits for one within the share.
+const rescueAfter = time.Second
 
 // Pinning is the flags of a statement that may tie its session to its backend.
 const Pinning = effects.Acquires | effects.Opaque
@@ -42,4 +43,16 @@ func Rescues(q *effects.Query, inBlock, logsIn, someWaitForLocks bool) bool {
 		looks := st.Needs&effects.Owners != 0 || slices.Contains(q.Names(), "pg_prepared_xacts")
 		return st.RunsCode || st.Flags&(effects.Writes|Pinning) != 0 || !st.IsSet && !looks
 	})
+}
+
+// Rescue lets a request that is queued have the spare backend.
+func Rescue(req *pool.Request, sched *pool.Scheduler, now time.Duration) {
+	req.Cancel()
+	req.Urgent, req.Rescues, req.Picky = true, true, false
+	sched.Enqueue(req, now)
+}
+
+// NeedsRescue reports whether one has waited for the primary for so long without it.
+func NeedsRescue(req *pool.Request, primary *pool.Line, waited time.Duration) bool {
+	return waited >= rescueAfter && !req.Rescues && req.Line == primary
 }

@@ -37,10 +37,11 @@ func (p *Place) For(t *Turn, sched *pool.Scheduler, q deadline.Request) (place t
 	return place, false
 }
 
-// Keep notes the end of a request. readyAt is still that of the one before, and onPrimary says where it was last queued.
-func (p *Place) Keep(t *Turn, sched *pool.Scheduler, began, readyAt, now time.Duration, onPrimary bool) {
-	if p.since = sched.Place(began, p.since, readyAt); t.servedFor == began && onPrimary {
-		p.since = pool.AfterTurn(p.since, now)
+// Keep notes the end of a request, before q.ReadyAt does. onPrimary says where it was last queued.
+func (p *Place) Keep(t *Turn, sched *pool.Scheduler, q deadline.Request, onPrimary bool) {
+	began := q.Clock.Began()
+	if p.since = sched.Place(began, p.since, q.ReadyAt); t.servedFor == began && onPrimary {
+		p.since = pool.AfterTurn(p.since, q.Now)
 	}
 }
 

@@ -16,6 +16,7 @@ type Reports struct {
 	peak int // of what was wanted since
 
 	locksUntil time.Duration // for control.Usage.Locks, which should not change with each lock
+	pinWaiters int           // as of the last sweep
 }
 
 // LockInUse says that a session has an advisory lock.
@@ -26,6 +27,24 @@ func (u *Reports) NewView() { u.at = -every }
 
 // Last returns the latest that was sent.
 func (u *Reports) Last() control.Usage { return u.last }
+
+// BeginSweep comes before the sessions that wait for room to be pinned are counted again.
+func (u *Reports) BeginSweep() { u.pinWaiters = 0 }
+
+// CountPinWaiter takes one of those.
+func (u *Reports) CountPinWaiter() { u.pinWaiters++ }
+
+// PinWaiters returns their number.
+func (u *Reports) PinWaiters() int { return u.pinWaiters }
+
+// Wanted returns how many backends the proxy could use, from how many the pool could and how many are pinned.
+func (u *Reports) Wanted(byPool, pinned int, hasWork bool) int {
+	wanted := byPool + pinned/3 + u.pinWaiters
+	if hasWork {
+		return max(wanted, pinned+1)
+	}
+	return wanted
+}
 
 // Due takes each turn's numbers of backends, and reports whether to send one.
 func (u *Reports) Due(view *control.View, now time.Duration, wanted, held int) bool {
@@ -42,5 +61,5 @@ func (u *Reports) Begin(view *control.View, now time.Duration, held int) control
 
 // Sent follows it.
 func (u *Reports) Sent(report control.Usage, now time.Duration) {
-	*u = Reports{last: report, at: now, locksUntil: u.locksUntil}
+	*u = Reports{last: report, at: now, locksUntil: u.locksUntil, pinWaiters: u.pinWaiters}
 }
