@@ -45,7 +45,12 @@ type Look struct {
 	Database string
 	At       effects.Changes
 	Doubted  []string `json:",omitempty"` // names that need no reading if it can vouch for all
+	// DoubtedIn is to those as In is to a change's Names.
+	DoubtedIn map[string][]string `json:",omitempty"`
 }
+
+// Doubts returns the objects that are doubted.
+func (l *Look) Doubts() effects.Changes { return effects.Changes{Names: l.Doubted, In: l.DoubtedIn} }
 
 // Looked is the answer to a Look.
 type Looked struct {

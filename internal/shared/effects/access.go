@@ -33,6 +33,15 @@ func LoggedIn(role uint32) string { return loginMark + strconv.FormatUint(uint64
 
 const loginMark = "\x01"
 
+// loginOf is the reverse, or zero.
+func loginOf(along string) uint32 {
+	first, _, _ := strings.Cut(along, " ")
+	if role, is := strings.CutPrefix(first, loginMark); is {
+		return parseOID(role)
+	}
+	return 0
+}
+
 // Anywhere is a word for Along that stands for every schema.
 const Anywhere = sqltext.Hole
 

@@ -60,13 +60,13 @@ func (a *Analyzer) Lookup(text []byte, lexing Lexing) *Query {
 		return nil
 	}
 	buffer := keyBuffers.Get().(*[]byte)
-	query, _, _ := a.lookUp(buffer, text, lexing.Dialect())
+	query, _, _ := a.lookUp(buffer, text, lexing.Dialect(), nil)
 	keyBuffers.Put(buffer)
 	return query
 }
 
 // lookUp also returns the key of the text's start, in buffer, and whether an answer may be stored under it.
-func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d sqltext.Dialect) (_ *Query, key []byte, cacheable bool) {
+func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d sqltext.Dialect, seeker Seeker) (_ *Query, key []byte, cacheable bool) {
 	s := sqltext.Scanner{Text: text[:min(len(text), maxLookupText)], Dialect: d}
 	// A key is at most twice its text. A step's key follows it, and has a constant and nine bytes more.
 	*buffer = slices.Grow((*buffer)[:0], 3*len(s.Text)+32)
@@ -74,7 +74,7 @@ func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d sqltext.Dialect) (_ *Qu
 	if !ok || len(text) > maxLookupText {
 		return nil, key, false
 	}
-	if q := a.cache.find(key, text, d); q != nil && a.catalog.knows(q) {
+	if q := a.cache.find(key, text, d); q != nil && a.knows(q, text, seeker) {
 		return q, key, true
 	}
 	return nil, key, true
@@ -84,7 +84,7 @@ func (a *Analyzer) lookUp(buffer *[]byte, text []byte, d sqltext.Dialect) (_ *Qu
 // takes any input, never returns nil and keeps no reference to text.
 // It can take a second or more, when text is huge or reaches many functions.
 func (a *Analyzer) Analyze(text []byte, lexing Lexing) *Query {
-	return a.narrow(a.analyze(text, lexing, false), text, lexing.Dialect(), false)
+	return a.narrow(a.analyze(text, lexing, false, nil), text, lexing.Dialect(), false, nil)
 }
 
 const (
@@ -100,11 +100,14 @@ const (
 // another goroutine, parse a long text, or read a function's body or other
 // nested SQL. So a miss takes about a millisecond at most. It also returns nil
 // when it has parsed a lot lately and there are other processors to do that.
-func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query {
-	if len(text) > maxQuickText {
-		return a.narrow(a.Lookup(text, lexing), text, lexing.Dialect(), true)
+func (a *Analyzer) Quick(text []byte, lexing Lexing) *Query { return a.QuickFor(text, lexing, nil) }
+
+// QuickFor is Quick for one session. The answer may be of an earlier catalog, as long as its Footprint there Holds.
+func (a *Analyzer) QuickFor(text []byte, lexing Lexing, seeker Seeker) *Query {
+	if len(text) > maxLookupText {
+		return nil
 	}
-	return a.narrow(a.analyze(text, lexing, true), text, lexing.Dialect(), true)
+	return a.narrow(a.analyze(text, lexing, true, seeker), text, lexing.Dialect(), true, seeker)
 }
 
 // parseQuickly is the part of Quick that needs the parser.
@@ -119,12 +122,12 @@ func (a *Analyzer) parseQuickly(shared *analysis, s sqltext.Scanner, reads *[]in
 	return statements
 }
 
-func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool) *Query {
+func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool, seeker Seeker) *Query {
 	d := lexing.Dialect()
 	buffer := keyBuffers.Get().(*[]byte)
 	defer keyBuffers.Put(buffer)
-	query, key, cacheable := a.lookUp(buffer, text, d)
-	if query != nil {
+	query, key, cacheable := a.lookUp(buffer, text, d, seeker)
+	if query != nil || hurried && len(text) > maxQuickText {
 		return query
 	}
 	s := sqltext.Scanner{Text: text, Dialect: d}
@@ -171,6 +174,7 @@ func (a *analysis) statements(s sqltext.Scanner, reads *[]int) []Statement {
 	var statements []Statement
 	var earlier Flags
 	text := s
+	a.leads.read(s)
 	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
 		statement, parsed := a.topStatement(s.Over(span), reads, len(statements) > 0)
 		if !parsed {
@@ -185,7 +189,8 @@ func (a *analysis) statements(s sqltext.Scanner, reads *[]int) []Statement {
 		statements, earlier = append(statements, statement), earlier|statement.Flags
 		forgetDropped(statements)
 	}
-	if statements = a.keepWhole(statements, text, reads); cap(statements) > 2*len(statements) {
+	statements = a.keepWhole(statements, text, reads)
+	if a.leads.noteSteering(statements); cap(statements) > 2*len(statements) {
 		return slices.Clone(statements) // the cache counts only those that there are
 	}
 	return statements

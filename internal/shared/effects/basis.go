@@ -21,6 +21,7 @@ type history struct {
 	serials    atomic.Uint32
 	everything atomic.Uint32
 	stamps     [1 << 14]atomic.Uint32
+	placed     placedStamps
 	storage    storageHistory
 }
 
@@ -43,6 +44,7 @@ type basis struct {
 	names   []string // in order; a hole stands for all
 	lacking []string // see Query.Lacks
 	serial  uint32   // of the catalog
+	leads   leads
 	checked atomic.Uint32
 	looked  Looked
 }
@@ -58,7 +60,7 @@ func (a *analysis) basis() *basis {
 	slices.Sort(a.names)
 	slices.Sort(a.lacking)
 	lacking := slices.Compact(a.lacking)
-	return &basis{names: slices.Clone(slices.Compact(a.names)), lacking: lacking[:min(len(lacking), maxLacking)], serial: a.catalog.serial}
+	return &basis{names: slices.Clone(slices.Compact(a.names)), lacking: lacking[:min(len(lacking), maxLacking)], serial: a.catalog.serial, leads: a.settledLeads()}
 }
 
 // holds reports whether an analysis is right for this catalog, or is of a later one.
@@ -74,9 +76,9 @@ func (c *catalog) holds(b *basis) bool {
 }
 
 // knows reports whether a cached Query may be given out.
-func (c *catalog) knows(q *Query) bool {
-	b := q.basis.Load()
-	return b == nil || c.holds(b)
+func (a *Analyzer) knows(q *Query, text []byte, seeker Seeker) bool {
+	footprint := a.Footprint(q, text, seeker)
+	return footprint.Holds()
 }
 
 func (c *catalog) changedSince(b *basis, serial uint32) bool {
@@ -217,6 +219,7 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 			if n, pending = u.node(id), u.appendImplied(pending, id); len(a.names) == 0 || a.names[len(a.names)-1] != u.Name {
 				a.names = append(a.names, u.Name)
 			}
+			a.noteLeads(u, n)
 		} else if id.kind() == ofFunction || id.kind() == ofBody {
 			n, a.names = unknownCode, append(a.names, sqltext.Hole) // it is in a temporary schema
 		}
@@ -296,6 +299,7 @@ func (a *analysis) factsOf(n *node) *facts {
 		done = a.catalog.analyse(n)
 	}
 	a.names = append(a.names, done.basis.names...)
+	a.leads.noteCode(n.ID, &done.basis.leads)
 	return &done.facts
 }
 

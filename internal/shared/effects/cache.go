@@ -252,7 +252,7 @@ func (c *cache) replace(slot int, e *entry, tag uint32) {
 func (q *Query) size() int {
 	size := len(q.Shape)
 	if b := q.basis.Load(); b != nil {
-		size += entryOverhead/2 + nameOverhead*(len(b.names)+len(b.lacking))
+		size += entryOverhead/2 + nameOverhead*(len(b.names)+len(b.lacking)+len(b.leads.words))
 	}
 	for _, s := range q.Statements {
 		size += entryOverhead*(1+len(s.Sets)+len(s.Gets)) + len(s.Name) + 4*len(s.Sequences) + 8*(len(s.TypeSchemas)+len(s.RestsOn)+len(s.WritesTo)) + nameOverhead*(len(s.Declares)+len(s.Retypes))

@@ -26,6 +26,8 @@ type catalog struct {
 	digest [buckets]uint64
 	names  [buckets]map[string]*named
 
+	schemas *schemaIndex // nil if the engine has none
+
 	operators      map[string][]object
 	casts          map[string][]object
 	keywordCasts   []object        // those to one of keywordTypes
@@ -53,6 +55,8 @@ type named struct {
 	types     []object
 	arrays    []object // types that have an underscore before the name
 	inSchema  int      // the relations in the schema of this name
+
+	hasOwnType bool // one of types is no row's or array
 }
 
 var nameless named
@@ -159,7 +163,7 @@ func own[K comparable, V any](bucket *map[K]V, owned *bool) map[K]V {
 func (r *revision) edit(name string) *named {
 	n := r.named(name)
 	if n.serial != r.serial {
-		n = &named{r.serial, slices.Clone(n.relations), slices.Clone(n.functions), slices.Clone(n.types), slices.Clone(n.arrays), n.inSchema}
+		n = &named{r.serial, slices.Clone(n.relations), slices.Clone(n.functions), slices.Clone(n.types), slices.Clone(n.arrays), n.inSchema, false}
 		bucket := nameBucket(name)
 		own(&r.names[bucket], &r.ownNames[bucket])[name], r.touched[name] = n, n
 	}
@@ -178,7 +182,7 @@ func (r *revision) put(u *unit) {
 	bucket := u.ID.bucket()
 	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
 	r.count(u, 1)
-	o := object{Name: u.Name, Node: u.ID, Callable: u.Callable, Unary: u.Unary, OfRow: u.OfRow, Wrapper: u.Wrapper}
+	o := object{Name: u.Name, Node: u.ID, Schema: u.Schema, Callable: u.Callable, Unary: u.Unary, OfRow: u.OfRow, Wrapper: u.Wrapper}
 	switch u.ID.kind() {
 	case ofRelation:
 		rel := &relation{Schema: u.Schema, Defaults: u.Defaults, Key: u.Key}
@@ -255,6 +259,7 @@ func (r *revision) finish() {
 		slices.SortFunc(n.relations, func(a, b *relation) int { return cmp.Compare(a.Actions[actRead], b.Actions[actRead]) })
 		slices.SortFunc(n.functions, byNode)
 		slices.SortFunc(n.types, byNode)
+		n.hasOwnType = slices.ContainsFunc(n.types, func(o object) bool { return o.Schema != "" })
 		if len(n.relations)+len(n.functions)+len(n.types)+len(n.arrays)+n.inSchema == 0 {
 			delete(r.names[nameBucket(name)], name)
 		}
@@ -275,16 +280,17 @@ func (r *revision) finish() {
 		r.stampImplied(r.old.unit(databaseUnit), u)
 		r.history.everything.Store(r.serial)
 	}
+	r.indexSchemas()
 	r.stampSchemas()
 	if (r.unloggedSequences > 0) != (r.old.unloggedSequences > 0) {
 		r.history.everything.Store(r.serial)
 	}
 	for _, u := range r.changed {
 		if u.Name != "" { // a body changes with its function
-			r.history.stamp(u.Name).Store(r.serial)
+			r.stamp(u.Name, u)
 		}
 		if u.OfRow || u.ID.kind() == ofType && (u.Callable || len(u.Nodes) > 0) || u.ID.kind() == ofRelation && u.node(u.ID.at(actRow)) != nil {
-			r.history.stamp(anyWord).Store(r.serial)
+			r.stamp(anyWord, u)
 		}
 	}
 }
@@ -298,7 +304,7 @@ func (r *revision) stampImplied(was, is *unit) {
 		before := cmp.Or(was.node(n.ID), &node{})
 		for _, id := range n.Uses {
 			if u := r.unit(id); u != nil && !slices.Contains(before.Uses, id) {
-				r.history.stamp(u.Name).Store(r.serial)
+				r.stamp(u.Name, nil)
 			}
 		}
 	}

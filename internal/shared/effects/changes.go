@@ -13,6 +13,8 @@ import (
 type Changes struct {
 	Names []string `json:",omitempty"` // of relations, functions and types, in order
 	All   bool     `json:",omitempty"` // they cannot be told
+	// In has the schemas, in order, of those names whose other namesakes stay as they are.
+	In map[string][]string `json:",omitempty"`
 }
 
 // Roles is among the Names of a change that may have renamed a role, and so holds in every database.
@@ -23,12 +25,10 @@ const maxChanges = 1024
 
 // Add returns the two together.
 func (c Changes) Add(other Changes) Changes {
-	names := slices.Concat(c.Names, other.Names)
-	slices.Sort(names)
-	if names = slices.Compact(names); c.All || other.All || len(names) > maxChanges {
+	if c = c.Merge(other); len(c.Names) > maxChanges {
 		return Changes{All: true}
 	}
-	return Changes{Names: names}
+	return c
 }
 
 // Empty reports whether nothing changes.

@@ -21,23 +21,34 @@ func (u *unit) noteDomain(version string) {
 	}
 }
 
-// AppendDomains appends the domains that a query rests on.
-func (a *Analyzer) AppendDomains(domains []Domain, q *Query) []Domain {
-	if !q.UsesCatalog() {
+// AppendDomains appends the domains in the footprint.
+func (f *Footprint) AppendDomains(domains []Domain) []Domain {
+	if !f.UsesCatalog() {
 		return domains
 	}
-	for _, name := range q.basis.Load().names {
-		for _, o := range a.catalog.named(name).types {
-			if u := a.catalog.unit(o.Node); u != nil && u.Typing != nil && u.Typing.Domain != 0 {
-				domains = append(domains, Domain{uint32(o.Node.key()), u.Typing.Domain})
+	for _, name := range f.basis.Load().names {
+		n := f.catalog.named(name)
+		if !n.hasOwnType {
+			continue
+		}
+		has := f.within(n)
+		for _, o := range n.types {
+			if has(o.Schema) && f.catalog.unit(o.Node).typing().Domain != 0 {
+				domains = append(domains, Domain{uint32(o.Node.key()), f.catalog.unit(o.Node).typing().Domain})
 			}
 		}
 	}
 	return domains
 }
 
+// AppendDomains is that of q's Footprint for any session.
+func (a *Analyzer) AppendDomains(domains []Domain, q *Query) []Domain {
+	anywhere := a.Footprint(q, nil, nil)
+	return anywhere.AppendDomains(domains)
+}
+
 // DomainCheckArguments returns those of probe.DomainCheck, or nil if it has nothing to compare or not every role may run it.
-// A name stands for all its namesakes, which with a schema for each tenant are too many to compare behind each read.
+// Where the search path is not known, a name stands for all its namesakes, which may be too many to compare behind each read.
 // A read takes no default, so for reads alone only their constraints are then checked.
 func (a *Analyzer) DomainCheckArguments(domains []Domain, onlyReads bool) [][]byte {
 	const mostForReads = 32

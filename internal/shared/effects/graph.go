@@ -157,6 +157,7 @@ func (l *loader) function(r row) {
 	u.Source = xxh3.HashString(r.text(3) + r.text(4) + r.text(5) + r.text(19))
 	u.noteSignature(r.text(6), r.text(16), language != "sql" || r[7] != nil)
 	u.noteSchema(r.oid(24))
+	u.home = r.text(25)
 	var body code
 	switch source := r.text(1); {
 	case aggregate:

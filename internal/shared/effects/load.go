@@ -116,7 +116,7 @@ var steps = []step{
 			when 'r' then (select rngsubtype from pg_range where rngtypid = t.oid)
 			when 'm' then (select rngtypid from pg_range where rngmultitypid = t.oid) end,
 		(select nspname from pg_namespace n where n.oid = typnamespace and typrelid = 0 and typelem = 0),
-		case typtype when 'd' then ` + probe.DomainVersion + ` end
+		case typtype when 'd' then ` + probe.DomainVersion + ` end, (select nspname from pg_namespace n where n.oid = typnamespace)
 		from pg_type t where oid WANTED and ` + lasting("typnamespace"),
 		(*loader).dataType},
 	{ofType, `select contypid, conbin from pg_constraint where contypid WANTED and conbin is not null order by contypid, oid`,
@@ -132,7 +132,7 @@ var steps = []step{
 		(select string_agg(coalesce((select typname from pg_type t where t.oid = type and t.oid < 16384), '-'), ' ' order by place)
 			from unnest(coalesce(proallargtypes, proargtypes::oid[])) with ordinality types (type, place)), prosecdef, concat(pronamespace, ' ', p.xmin),
 		proparallel = 's' or prorettype in ('trigger'::regtype, 'event_trigger'::regtype), proacl is null or proacl @> makeaclitem(0, proowner, 'execute', false),
-		proretset, proowner, pronamespace
+		proretset, proowner, pronamespace, (select nspname from pg_namespace n where n.oid = pronamespace)
 		from pg_proc p join pg_language l on l.oid = prolang where p.oid WANTED and ` + lasting("pronamespace"),
 		(*loader).function},
 	{ofFunction, `select aggfnoid::oid, aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
@@ -291,7 +291,7 @@ func (l *loader) dataType(r row) {
 	u := l.newUnit(typeNode(r.oid(0)), r.text(1))
 	madeOf := cmp.Or(r.oid(2), r.oid(3), r.oid(6))
 	u.Also, u.typed(madeOf).Value = cmp.Or(l.action(r.oid(5), actRow), typeNode(madeOf)), madeOf
-	u.Callable, u.Schema = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7)
+	u.Callable, u.Schema, u.home = r.oid(5) == 0 && !strings.HasPrefix(u.Name, "_"), r.text(7), r.text(9)
 	u.noteDomain(r.text(8))
 	if l.addTree(u.ID.at(typeDefault), r[4]); r[4] != nil {
 		u.Source = xxh3.Hash(r[4]) // no lock keeps it as it is

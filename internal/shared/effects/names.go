@@ -1,6 +1,6 @@
 package effects
 
-// NamesOf returns the names that the store has for the relations, functions and types with these OIDs.
+// NamesOf returns the names and schemas that the store has for the relations, functions and types with these OIDs.
 // Until it is whole, that may be any.
 func (s *Store) NamesOf(oids []uint32) (c Changes) {
 	s.mu.Lock()
@@ -8,7 +8,7 @@ func (s *Store) NamesOf(oids []uint32) (c Changes) {
 	for _, oid := range oids {
 		for _, k := range [...]kind{ofRelation, ofType, ofFunction} {
 			if u := s.get(nodeOf(k, oid, 0)); u != nil {
-				c.Names = append(c.Names, u.name)
+				c = c.Add(ChangeIn(u.home, u.name))
 			}
 		}
 	}

@@ -106,7 +106,8 @@ func (c *catalog) plainSelect(s sqltext.Scanner, hurried bool) ([]Statement, *ba
 	if r.wantsRelation || len(r.places) != 1 {
 		return nil, nil
 	}
-	switch st := r.finish(); {
+	st := r.finish()
+	switch r.leads.noteSteering([]Statement{st}); {
 	case r.gaveUp, st.Flags&Writes != 0, len(st.Sets) > 0: // a replay needs to know which rows it reads, and every type that it names
 		return nil, nil
 	case st.Flags == 0 && st.Traits&ReadsView == 0 && st.Hidden == 0 && !st.RunsCode && !st.MakesUUID && !st.Secured && st.Isolation == DefaultIsolation && len(st.Sets)+len(st.Gets)+len(st.Sequences) == 0:
@@ -150,6 +151,7 @@ func (r *plainReader) read() bool {
 	case c == ';':
 		return r.ahead.Kind == sqltext.End
 	case c == '.' && t.Kind == sqltext.Punct:
+		r.leads.qualifier(&r.Scanner, r.before)
 		return r.before.IsName() // otherwise it may call a function on a scalar
 	case c == ':':
 		r.usesUnnamed()

@@ -91,7 +91,7 @@ func (c *catalog) noteCrowding(q *Query) {
 }
 
 // narrow returns what a text does along the analyzer's words, or nil if it is hurried and that takes time.
-func (a *Analyzer) narrow(broad *Query, text []byte, d sqltext.Dialect, hurried bool) *Query {
+func (a *Analyzer) narrow(broad *Query, text []byte, d sqltext.Dialect, hurried bool, seeker Seeker) *Query {
 	if a.along == "" || broad == nil || !broad.Crowded {
 		return broad
 	}
@@ -103,7 +103,7 @@ func (a *Analyzer) narrow(broad *Query, text []byte, d sqltext.Dialect, hurried 
 	if cacheable {
 		q = a.cache.find(key, text, d)
 	}
-	if q == nil || !a.catalog.knows(q) {
+	if q == nil || !a.knows(q, text, seeker) {
 		var ordinals []int
 		if q, ordinals = a.inSight(broad, sqltext.Scanner{Text: text, Dialect: d}, hurried); q == nil {
 			return nil
@@ -127,13 +127,9 @@ func (a *Analyzer) inSight(broad *Query, s sqltext.Scanner, hurried bool) (_ *Qu
 	}
 	c, v := *a.catalog, &sight{words: map[string]bool{}, qualifiers: map[string]bool{}, met: map[nodeID]bool{}, roles: map[uint32]bool{}}
 	c.sight = v
-	login, _, _ := strings.Cut(a.along, " ")
-	if role, is := strings.CutPrefix(login, loginMark); is {
-		if c.mayBecome(parseOID(role)); parseOID(role) != 0 {
-			c.spellSchemaOf(parseOID(role)) // the session's words may have its former name
-		}
-	} else {
-		c.mayBecome(0)
+	login := loginOf(a.along)
+	if c.mayBecome(login); login != 0 {
+		c.spellSchemaOf(login) // the session's words may have its former name
 	}
 	v.spell(a.along)
 	v.otherRole = v.words[OtherRole] // the session has judged its own paths
@@ -259,10 +255,19 @@ func maySteer(prefix string) bool {
 // Steering says whether a statement may change such a setting, and if so whether only to its default or to what its text or parameters spell.
 // DDL counts too, since it can bring an object onto the path before any catalog shows that.
 func (st *Statement) Steering() (steers, spelt bool) {
-	if slices.ContainsFunc(st.Makes, maySteer) || st.Flags&Opaque != 0 || st.Flags&Schema != 0 && !st.Inert {
+	if st.Flags&Schema != 0 && !st.Inert {
 		return true, false
 	}
-	steers, spelt = st.Flags&ResetsAll != 0, true
+	return st.SteersByText()
+}
+
+// SteersByText is Steering for a Footprint. DDL that is understood brings objects only from the schemas that it spells.
+func (st *Statement) SteersByText() (steers, spelt bool) {
+	defines := st.Flags&Schema != 0 && !st.Inert
+	if slices.ContainsFunc(st.Makes, maySteer) || st.Flags&Opaque != 0 || defines && (st.Untold() || st.Changes.All) {
+		return true, false
+	}
+	steers, spelt = st.Flags&ResetsAll != 0 || defines, true
 	for _, set := range st.Sets {
 		if Steers(set.Name) || set.Param != 0 && maySteer(set.Prefix) {
 			steers, spelt = true, spelt && st.SetsSure && !set.MayBeNull
@@ -271,15 +276,18 @@ func (st *Statement) Steering() (steers, spelt bool) {
 	return steers, spelt
 }
 
+func (st *Statement) steersByParameter() bool {
+	return slices.ContainsFunc(st.Sets, func(set Setting) bool { return set.ValueParam != 0 && (set.Param != 0 || Steers(set.Name)) })
+}
+
 // follow takes in where the statements of a text may steer their own code, or each other.
 func (v *sight) follow(statements []Statement, s sqltext.Scanner, reads *[]int) {
 	spelt := false
 	for i := range statements {
 		st, last := &statements[i], i == len(statements)-1
 		steers, plainly := st.Steering()
-		bound := slices.ContainsFunc(st.Sets, func(set Setting) bool { return set.ValueParam != 0 && (set.Param != 0 || Steers(set.Name)) })
 		switch {
-		case !last && (st.Kind == Execute || st.Splices), steers && (!last || st.RunsCode) && (!plainly || bound):
+		case !last && (st.Kind == Execute || st.Splices), steers && (!last || st.RunsCode) && (!plainly || st.steersByParameter()):
 			v.blind = true
 		case steers && st.RunsCode, !last && (steers || st.Validates): // a function that it makes may have a SET clause
 			spelt = true
@@ -329,9 +337,7 @@ func (c *catalog) enter(n *node) {
 		if _, ofRole := slices.BinarySearch(c.RoleSchemas, u.Schema); ofRole {
 			v.spell(u.Schema)
 		}
-		if slot == actRefresh || slices.ContainsFunc(n.Uses, func(id nodeID) bool {
-			return id == cascadesWithin || id.kind() == ofRelation && (id.slot() == actUpdate || id.slot() == actDelete)
-		}) {
+		if n.runsAsOwner() {
 			v.runsAsOwner()
 		}
 	}
@@ -347,6 +353,15 @@ func (c *catalog) enter(n *node) {
 			c.spellSchemaOf(u.typing().Owner)
 		}
 	}
+}
+
+// runsAsOwner reports whether a node is a refresh, or may set off a foreign key's action.
+func (n *node) runsAsOwner() bool {
+	modifies := func(id nodeID) bool {
+		return id.kind() == ofRelation && (id.slot() == actUpdate || id.slot() == actDelete)
+	}
+	return n.ID.kind() == ofRelation && n.ID.slot() == actRefresh ||
+		modifies(n.ID) && slices.ContainsFunc(n.Uses, func(id nodeID) bool { return id == cascadesWithin || modifies(id) })
 }
 
 // spellSchemaOf takes in the schema that $user stands for under a role, by the name that the role has in this catalog.
@@ -411,7 +426,7 @@ func (c *catalog) analysed(n *node) *analysedCode {
 // stampSchemas outdates the narrowed analyses if the names of schemas, or the rights to them, may differ.
 func (r *revision) stampSchemas() {
 	if r.old.unit(bindingsUnit) != r.unit(bindingsUnit) {
-		r.history.stamp(rights).Store(r.serial)
+		r.stamp(rights, nil)
 	}
 }
 

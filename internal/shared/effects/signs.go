@@ -28,17 +28,23 @@ const (
 	scanCount       = `pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass), pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)`
 	pollStatement   = "holdfast_invalidated"
 	recentStatement = "holdfast_recent"
-	smallCatalogs   = `select concat_ws(' ', count(*), sum(hash), ` + sessionLibraries + `), current_setting('track_counts') from (
+	smallRows       = `select concat_ws(' ', count(*), sum(hash), ` + sessionLibraries + `), current_setting('track_counts') from (
  select hash_record_extended(bindings, 1) from (` + bindingsQuery + `) bindings
- union all select hash_record_extended((oid, xmin), 2) from pg_constraint where contypid >= 16384
  union all select hash_record_extended((oid, xmin), 3) from pg_operator where oid >= 16384
  union all select hash_record_extended((oid, xmin), 4) from pg_cast where oid >= 16384
  union all select hash_record_extended((oid, xmin), 5) from pg_amproc where oid >= 16384
  union all select hash_record_extended((oid, xmin), 6) from pg_event_trigger
- union all select hash_record_extended((oid, xmin), 10) from pg_language
+ union all select hash_record_extended((oid, xmin), 10) from pg_language`
+	smallCatalogs = smallRows + `
+ union all select hash_record_extended((oid, xmin), 2) from pg_constraint where contypid >= 16384
  union all select hash_record_extended((oid, xmin), 7) from pg_type where oid >= 16384 and typrelid = 0 and typelem = 0) rows (hash)`
-	smallSign = `concat(sign, pg_conf_load_time(), (` + probe.MayAskChanged + `), (select hidden from (` + probe.Hidden + `) hidden)) from (` + smallCatalogs + `) small (sign)`
-	smallRow  = `select 0, 0, ` + smallSign
+	// A reading finds types by their names or stamps, and need not scan those of every table. Only a cast's bear on the database's unit.
+	unnamedCatalogs = smallRows + `
+ union all select hash_record_extended((oid, xmin), 7) from pg_type
+  where oid = any(array(select unnest(array[castsource, casttarget]) from pg_cast where oid >= 16384))) rows (hash)`
+	smallSign = `concat(sign, pg_conf_load_time(), (` + probe.MayAskChanged + `), (select hidden from (` + probe.Hidden + `) hidden))`
+	fromSmall = ` from (` + unnamedCatalogs + `) small (sign)`
+	smallRow  = `select 0, 0, ` + smallSign + `, ''` + fromSmall
 )
 
 // pollState is what a connection keeps between calls of Invalidated.
@@ -77,7 +83,7 @@ func Invalidated(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 // recentQuery finds the objects that have rows of a transaction no older than $1, and sums the small catalogs. That is a tenth of the work of the
 // stamps, and finds what adds effects. It misses what has been deleted, and what has changed in a column or a schema alone.
 var recentQuery = strings.ReplaceAll(`with tables as materialized (select oid, relkind from pg_class where RECENT)
-select 1, oid, relname::text from pg_class where `+notableRelation+` and oid = any(array(select oid from tables
+select 1, oid, relname::text, (select nspname::text from pg_namespace n where n.oid = relnamespace) from pg_class where `+notableRelation+` and oid = any(array(select oid from tables
  union select refobjid from pg_depend where classid = 1259 and refclassid = 1259 and objid = any(array(select oid from tables where relkind = 'S'))
  union select adrelid from pg_attrdef where RECENT
  union select conrelid from pg_constraint where RECENT
@@ -87,9 +93,9 @@ select 1, oid, relname::text from pg_class where `+notableRelation+` and oid = a
  union select ev_class from pg_rewrite where RECENT
  union select stxrelid from pg_statistic_ext where RECENT
  union select polrelid from pg_policy where RECENT))
-union all select 2, oid, typname::text from pg_type where RECENT
-union all select 2, contypid, '' from pg_constraint where contypid >= 16384 and RECENT
-union all select 3, oid, proname::text from pg_proc where oid >= 16384 and RECENT
+union all select 2, oid, typname::text, (select nspname::text from pg_namespace n where n.oid = typnamespace) from pg_type where RECENT
+union all select 2, contypid, '', '' from pg_constraint where contypid >= 16384 and RECENT
+union all select 3, oid, proname::text, (select nspname::text from pg_namespace n where n.oid = pronamespace) from pg_proc where oid >= 16384 and RECENT
 union all `+smallRow, "RECENT", "age(xmin) between 0 and (select age($1::xid))")
 
 // horizonQuery gives the oldest transaction whose work the snapshot may lack, and when the server started.
@@ -134,7 +140,7 @@ func stampQuery(condition string) string {
 }
 
 // passQuery reads all the stamps, and as one more source the sign of the small catalogs.
-var passQuery = fmt.Sprintf("(%s) union all select %d, %s order by 1", stampQuery(">= 16384"), len(stampSources), smallSign)
+var passQuery = fmt.Sprintf("(%s) union all select %d, %s order by 1", stampQuery(">= 16384"), len(stampSources), smallSign+fromSmall)
 
 type stamps map[nodeID]uint64
 

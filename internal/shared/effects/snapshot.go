@@ -181,6 +181,7 @@ type unit struct {
 	Layout     *layout   `json:"G,omitempty"`  // it follows from the rest, but an older agent leaves it out
 	Typing     *typing   `json:"ty,omitempty"` // likewise
 
+	home       string // its schema, while it is being loaded
 	hash       uint64 // of its encoding
 	definition uint64 // the same, without Storage
 }
@@ -236,6 +237,7 @@ type object struct {
 	Name string `json:"n"`
 	Node nodeID `json:"d"`
 
+	Schema   string   `json:"-"` // see unit
 	Callable bool     `json:"-"`
 	Unary    bool     `json:"-"` // a function that can be written as a column
 	OfRow    bool     `json:"-"` // and can take a table's row

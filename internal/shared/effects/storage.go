@@ -41,6 +41,7 @@ func definitionOf(u *unit, line []byte) uint64 {
 type storageHistory struct {
 	latest atomic.Uint32
 	stamps [1 << 12]atomic.Uint32
+	placed placedStamps
 }
 
 func (h *storageHistory) stamp(name string) *atomic.Uint32 {
@@ -57,6 +58,7 @@ func (r *revision) replaceStorage(old, u *unit) {
 	r.digest[bucket] += u.hash - old.hash
 	r.storageSerial = r.serial
 	r.history.storage.stamp(u.Name).Store(r.serial)
+	r.history.storage.placed.at(xxh3.HashString(u.Name), r.placeOf(u)).Store(r.serial)
 	r.history.storage.latest.Store(r.serial)
 }
 
@@ -66,11 +68,10 @@ type StorageVersion uint32
 // StorageVersion returns that of the analyzer's catalog.
 func (a *Analyzer) StorageVersion() StorageVersion { return StorageVersion(a.catalog.storageSerial) }
 
-// StorageChangedSince reports whether a table that q may read has had its storage changed since that version.
+// StorageChangedSince is that of q's Footprint for any session.
 func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {
-	return a.StorageVersion() > v && q.UsesCatalog() && slices.ContainsFunc(q.basis.Load().names, func(name string) bool {
-		return a.catalog.history.storage.stamp(name).Load() > uint32(v)
-	})
+	footprint := a.Footprint(q, nil, nil)
+	return footprint.StorageChangedSince(v)
 }
 
 // ComputesNames reports whether q may use objects beyond its Names.

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -38,6 +39,7 @@ type Store struct {
 
 type stored struct {
 	name  string
+	home  string // its schema, as last read
 	line  []byte
 	uses  []nodeID // nodes of other units
 	stamp uint64   // zero unless it was read with the stamps
@@ -45,7 +47,7 @@ type stored struct {
 }
 
 func storedOf(u *unit) *stored {
-	s := &stored{name: u.Name, line: bytes.Clone(appendLine(nil, u)), roles: u.roleNames()}
+	s := &stored{name: u.Name, home: cmp.Or(u.home, u.Schema), line: bytes.Clone(appendLine(nil, u)), roles: u.roleNames()}
 	add := func(id nodeID) {
 		if id != 0 && id.unit() != u.ID && id.kind() != ofDatabase && (id.key() >= firstUserOID || id.kind() == ofBody) {
 			s.uses = append(s.uses, id)
@@ -123,7 +125,7 @@ func (s *Store) apply(units map[nodeID]*stored, asked []string, whole bool) {
 	var released []nodeID
 	for id, next := range units {
 		if old := s.get(id); old != nil && next != nil && bytes.Equal(old.line, next.line) {
-			old.stamp = next.stamp
+			old.stamp, old.home = next.stamp, next.home
 		} else if old != nil || next != nil {
 			released = append(released, s.set(id, next)...)
 		}
@@ -212,6 +214,9 @@ func (s *Store) Replace(snapshot []byte) error {
 // a pass over the catalog, and makes the store whole. With nothing, a whole store makes a quicker pass, for
 // what is new since the last. conn must be an idle superuser's connection.
 func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err error) {
+	if !s.whole {
+		c.In = nil // a name that it has been asked for stands for all its objects
+	}
 	r := reading{Store: s, conn: conn, found: map[nodeID]*stored{}, small: s.small}
 	defer func() { err = errors.Join(err, conn.Exec(ctx, "rollback").Close()) }()
 	var horizon, started string
@@ -226,7 +231,7 @@ func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err e
 	case len(c.Names) == 0 && s.whole:
 		err = r.byAge(ctx)
 	default:
-		err, horizon = r.byNames(ctx, c.Names), s.horizon
+		err, horizon = r.byNames(ctx, c), s.horizon
 	}
 	if err == nil && (c.All || s.whole && r.leavesDangling()) {
 		err = r.byStamps(ctx)
@@ -267,28 +272,38 @@ func prepared(conn *pgconn.PgConn, name, query string, scans bool) string {
 }
 
 // namesQuery finds what a change to objects of some names can reach: tables' descendants, sequences and types too.
-const namesQuery = `with recursive names (name) as (select convert_from(decode(unnest($1::text[]), 'hex'), 'utf8')::name),
- tables (oid) as (select oid from pg_class where relname = any(array(table names)) and ` + notableRelation + `
+// It takes each name in hexadecimal, with a colon and its schema if it has one.
+const namesQuery = `with recursive given (name, schema) as (select convert_from(decode(split_part(entry, ':', 1), 'hex'), 'utf8')::name,
+  convert_from(decode(split_part(entry, ':', 2), 'hex'), 'utf8')::name from unnest($1::text[]) entry),
+ names (name, first, last) as materialized (select name, 0::oid, 4294967295::oid from given where schema = ''
+  union all select name, oid, oid from given, lateral (select oid from pg_namespace where nspname = schema offset 0) n),
+ tables (oid) as (select oid from names, lateral (select oid from pg_class where relname = name and relnamespace between first and last and ` + notableRelation + ` offset 0) c
   union select inhrelid from tables, lateral (select inhrelid from pg_inherits where inhparent = tables.oid offset 0) children),
- types as (select oid, typarray from pg_type where typname = any(array(table names))
+ types as (select oid, typarray from names, lateral (select oid, typarray from pg_type where typname = name and typnamespace between first and last offset 0) t
   union all select oid, typarray from pg_type where oid = any(array(select reltype from pg_class where oid = any(array(table tables)))))
-select 1, oid, '' from tables
-union all select 2, unnest(array[oid, typarray]), '' from types
-union all select 3, oid, '' from pg_proc where proname = any(array(table names))
+select 1, oid, '', '' from tables
+union all select 2, unnest(array[oid, typarray]), '', '' from types
+union all select 3, oid, '', '' from names, lateral (select oid from pg_proc where proname = name and pronamespace between first and last offset 0) p
 union all ` + smallRow
 
 // CastsAndOperators is a name under which those are read, even into a store that is not whole.
 const CastsAndOperators = "pg_cast"
 
-func (r *reading) byNames(ctx context.Context, names []string) error {
+func (r *reading) byNames(ctx context.Context, c Changes) error {
 	var ids []nodeID
 	var list []string
-	for _, name := range names {
-		if ids = slices.Concat(ids, r.byName[name], r.byName["_"+name]); name == CastsAndOperators {
+	for _, name := range c.Names {
+		schemas := c.In[name]
+		if ids = r.appendNamed(r.appendNamed(ids, name, schemas), "_"+name, schemas); name == CastsAndOperators {
 			ids = append(ids, databaseUnit)
 		}
-		if name != "" && !strings.Contains(name, "\x00") {
-			list = append(list, hex.EncodeToString([]byte(name)))
+		if len(schemas) == 0 {
+			schemas = []string{""}
+		}
+		for _, schema := range schemas {
+			if name != "" && !strings.Contains(name+schema, "\x00") {
+				list = append(list, hex.EncodeToString([]byte(name))+":"+hex.EncodeToString([]byte(schema)))
+			}
 		}
 	}
 	err := r.execute(ctx, "holdfast_names", namesQuery, "{"+strings.Join(list, ",")+"}", false, func(_ int, found row) {
@@ -304,17 +319,27 @@ func (r *reading) byNames(ctx context.Context, names []string) error {
 	return r.followChanged(ctx, ids)
 }
 
+// appendNamed appends the units of a name in some schemas, or with none in all.
+func (s *Store) appendNamed(ids []nodeID, name string, schemas []string) []nodeID {
+	for _, id := range s.byName[name] {
+		if len(schemas) == 0 || slices.Contains(schemas, s.get(id).home) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func (r *reading) byAge(ctx context.Context) error {
 	var ids []nodeID
-	seen := map[string]bool{}
+	seen := map[[2]string]bool{}
 	err := r.execute(ctx, recentStatement, recentQuery, r.horizon, true, func(_ int, found row) {
-		name := found.text(2)
+		name, schema := found.text(2), found.text(3)
 		if found.oid(0) == 0 {
 			ids = r.noteSmall(ids, name)
 			return
 		}
-		if ids = append(ids, nodeOf(kind(found.oid(0)), found.oid(1), 0)); !seen[name] {
-			ids, seen[name] = append(ids, r.byName[name]...), true // it may have taken the place of one
+		if ids = append(ids, nodeOf(kind(found.oid(0)), found.oid(1), 0)); !seen[[2]string{name, schema}] {
+			ids, seen[[2]string{name, schema}] = r.appendNamed(ids, name, []string{schema}), true // it may have taken the place of one
 		}
 	})
 	switch {

@@ -42,6 +42,7 @@ func (w *walker) upkeep(tables ...*pg.RangeVar) {
 		w.useComparisons(id)
 	}
 	w.catalog.sight.runsAsOwner()
+	w.leads.asOthers = true
 	w.use(w.catalog.Always)
 	w.Flags |= writes | runsCode
 }

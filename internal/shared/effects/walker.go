@@ -56,6 +56,7 @@ type analysis struct {
 	work      int // see maxWork
 
 	names, lacking []string // for its basis
+	leads          leadNotes
 	reached        reached
 
 	withoutWrappers bool // a wrapper is itself being examined
@@ -170,6 +171,7 @@ func (w *walker) within(size int, analyse func(inner *walker)) {
 func (w *walker) scan(text string) sqltext.Scanner {
 	s := sqltext.Scanner{Text: []byte(text), Dialect: w.src.Dialect}
 	w.catalog.sight.read(s)
+	w.leads.read(s)
 	return s
 }
 
@@ -224,6 +226,7 @@ func (w *walker) relations(schema, name string) (found []*relation, complete boo
 		return nil, false
 	}
 	w.catalog.sight.qualify(schema)
+	w.leads.name(schema, "")
 	unsure := strings.Contains(name, sqltext.Hole)
 	for _, r := range w.find(name).relations {
 		if r.Schema == "pg_catalog" && unsure {

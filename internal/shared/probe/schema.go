@@ -1,15 +1,9 @@
 package probe
 
-import "strings"
-
 // Changed tells, inside a transaction whose DDL was computed, which relations, functions and types it
 // may have changed: their names, between newlines, or NULL if it has changed more than can be named.
 // DDL locks each relation that it changes, and pg_authid for a role. Of other objects, it has written rows that are no older than itself.
-var Changed = strings.NewReplacer(
-	" = ", " operator(pg_catalog.=) ", " ~ ", " operator(pg_catalog.~) ",
-	"FRESH", "pg_catalog.age(xmin) operator(pg_catalog.<=) 0 and pg_catalog.age(xmin) operator(pg_catalog.>=) -100000000",
-	"USERS", "operator(pg_catalog.>=) 16384::pg_catalog.oid",
-).Replace(`select case when coalesce(pg_catalog.bool_and(name ~ '^[ -~]+$'), true)
+var Changed = ownTransaction.Replace(`select case when coalesce(pg_catalog.bool_and(name ~ '^[ -~]+$'), true)
   then coalesce(pg_catalog.string_agg(name::pg_catalog.text, pg_catalog.chr(10)), '') end from (
  select relname from pg_catalog.pg_class where not relpersistence = 't' and oid = any(array(select relation from pg_catalog.pg_locks
   where pid = pg_catalog.pg_backend_pid() and not mode = any('{AccessShareLock,RowShareLock,RowExclusiveLock,SIReadLock}')))

@@ -25,6 +25,7 @@ const (
 	ddlLockClass   = 0x68664400
 	mostWords      = 256
 	ddlWatcherName = "holdfast ddl"
+	schemaMark     = "\x00\x00\x00\x01" // in place of an OID. An older agent takes the schema for one more name
 )
 
 var ddlLocksQuery = fmt.Sprintf(`select (select datname::text from pg_database where oid = database), array_agg(classid::int8 - %[1]d), array_agg(objid)
@@ -130,9 +131,13 @@ func decodeDDL(places []int, keys []uint32) (ddl server.DirectDDL) {
 	}
 	ddl.Changes.All = repeats || words == 0 || int(words) != len(places)-2
 	for list := room[:4*min(words, mostWords)]; len(list) > 4 && !ddl.Changes.All; {
+		var schema []byte
 		name, rest, _ := bytes.Cut(list[4:], []byte{0})
+		if after, placed := bytes.CutPrefix(rest, []byte(schemaMark)); placed {
+			schema, rest, _ = bytes.Cut(after, []byte{0})
+		}
 		if ddl.Objects, list = append(ddl.Objects, binary.BigEndian.Uint32(list)), rest; len(name) > 0 {
-			ddl.Changes = ddl.Changes.Add(effects.Changes{Names: []string{string(name)}, All: !utf8.Valid(name)})
+			ddl.Changes = ddl.Changes.Add(effects.ChangeIn(string(schema), string(name))).Add(effects.Changes{All: !utf8.Valid(name)})
 		}
 	}
 	return ddl

@@ -1,7 +1,7 @@
 -- Holdfast's event trigger: see "DDL on a direct connection" in its manual. Only a superuser can attach it, and nobody can call it.
 declare
   class constant int := LOCK_CLASS;
-  changed bytea;    -- each object's OID, its name and a zero byte; NULL if that is more than can be named
+  changed bytea;    -- each object's OID, its name and a zero byte, then its schema likewise under OID 1; NULL if that is more than can be named
   words int;        -- of four bytes in that
   held boolean;
   agent int;
@@ -54,17 +54,21 @@ begin
           union all select objid from pg_class c join pg_depend on refclassid = 'pg_type'::regclass and refobjid = c.reltype and classid = 'pg_class'::regclass
           where c.oid = id and c.relkind = 'c') children (child)
       ), named as (
-        select id, ''::name as name from descendants where id <> 0 and id not in (select id from objects)
+        select id, ''::name as name, null::oid as schema from descendants where id <> 0 and id not in (select id from objects)
         union all
         select id, case when in_extension then null
           when catalog = 'pg_class'::regclass then (select relname from pg_class where oid = id)
           when catalog = 'pg_proc'::regclass then (select proname from pg_proc where oid = id)
-          when catalog = 'pg_type'::regclass then (select typname from pg_type where oid = id) end as name
+          when catalog = 'pg_type'::regclass then (select typname from pg_type where oid = id) end as name,
+          case catalog when 'pg_class'::regclass then (select relnamespace from pg_class where oid = id)
+            when 'pg_proc'::regclass then (select pronamespace from pg_proc where oid = id)
+            when 'pg_type'::regclass then (select typnamespace from pg_type where oid = id) end
         from objects
         where catalog <> 'pg_class'::regclass or (select relpersistence = 't' or relkind in ('i', 'I') from pg_class where oid = id) is not true
       )
       select case when count(*) = count(name) then
-        coalesce(string_agg(distinct oidsend(id) || convert_to(name::text, getdatabaseencoding()) || decode('00', 'hex'), ''), '') end
+        coalesce(string_agg(distinct oidsend(id) || convert_to(name::text, getdatabaseencoding()) || decode('00', 'hex') || coalesce(
+          (select oidsend(1) || convert_to(nspname::text, getdatabaseencoding()) || decode('00', 'hex') from pg_namespace where oid = schema), ''), ''), '') end
       into changed from named;
     end if;
     raise sqlstate 'HF000';

@@ -179,24 +179,26 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 
 // lookNow costs one poll if the catalog has not had an invalidation, and nothing has been announced.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
-	var names, doubted []string
+	var at, doubted effects.Changes
 	all, named := false, true
 	for _, l := range asked {
 		named = named && len(l.At.Names)+len(l.Doubted) > 0
-		all, names, doubted = all || l.At.All, append(names, l.At.Names...), append(doubted, l.Doubted...)
+		all, at, doubted = all || l.At.All, at.Merge(effects.Changes{Names: l.At.Names, In: l.At.In}), doubted.Merge(l.Doubts())
 	}
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog && (!named || !w.migrating())) {
-		err, names = w.read(store, effects.Changes{All: true}), nil
+	if !all && named && w.migrating() {
+		w.noteInvalidated() // a poll would most likely say so, and takes longer than the reading
+	} else if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog) {
+		err, at = w.read(store, effects.Changes{All: true}), effects.Changes{}
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
 	if reply = (control.Looked{All: store.Whole() && !w.invalidated, Invalidations: w.invalidations}); !reply.All {
-		names = append(names, doubted...)
+		at = at.Merge(doubted)
 	}
-	if err == nil && len(names) > 0 {
-		err = w.read(store, effects.Changes{Names: names})
+	if err == nil && !at.Empty() {
+		err = w.read(store, at)
 	}
 	return reply, err
 }
@@ -214,9 +216,13 @@ func (w *watch) poll() error {
 	defer cancel()
 	invalidated, err := w.term.db.CatalogInvalidated(ctx, w.database)
 	if invalidated || err != nil {
-		w.invalidated, w.unseen, w.invalidations = true, true, w.invalidations+1
+		w.noteInvalidated()
 	}
 	return err
+}
+
+func (w *watch) noteInvalidated() {
+	w.invalidated, w.unseen, w.invalidations = true, true, w.invalidations+1
 }
 
 // read brings a store up to date, and makes it the watch's. The caller holds work.

@@ -1,0 +1,196 @@
+package effects
+
+import (
+	"slices"
+
+	"holdfast/internal/shared/sqltext"
+
+	"github.com/zeebo/xxh3"
+)
+
+// One analysis serves every session, so a name in it stands for all its namesakes. But a session's statement uses an object only if
+// that is in a schema on its search path, or in one that the analysis has noted: see leads. No change elsewhere bears on it.
+
+// Seeker is a session, as far as it decides what names mean.
+type Seeker interface {
+	// Sight returns words for Analyzer.Along. A Footprint asks only once a name of its statement's has namesakes or has changed.
+	Sight() string
+	Lexing() Lexing
+}
+
+// Footprint is the objects that a text may use in one session.
+type Footprint struct {
+	*Query
+	catalog *catalog
+	text    []byte
+	seeker  Seeker // nil once it has been asked
+
+	words    []string // in order; nil if any schema will do
+	role     string   // the schema that has the present name of the session's role
+	asOthers bool     // $user may stand for any role
+}
+
+// Footprint takes the analysis of a text. Without a seeker, it is for any session.
+func (a *Analyzer) Footprint(q *Query, text []byte, seeker Seeker) Footprint {
+	return Footprint{Query: q, catalog: a.catalog, text: text, seeker: seeker}
+}
+
+// bounded reports whether some schemas are out of the footprint.
+func (f *Footprint) bounded() bool {
+	const longestSpelt = 16 << 10
+	seeker, b := f.seeker, f.basis.Load()
+	if f.seeker = nil; seeker == nil || b == nil || b.leads.anywhere || b.leads.spelt && len(f.text) > longestSpelt || f.catalog.schemas == nil {
+		return f.words != nil
+	}
+	along := seeker.Sight()
+	if along == "" {
+		return false
+	}
+	if role, known := f.catalog.binding(loginOf(along)); known {
+		f.role = f.catalog.schemas.byHash[role.Name]
+	}
+	if b.leads.spelt {
+		along += " " + Spelling(f.text, seeker.Lexing())
+	}
+	if words, complete := appendWords(slices.Clone(b.leads.words), along); complete {
+		f.words, f.asOthers = sortedOnce(words), b.leads.asOthers && slices.Contains(words, "user")
+	}
+	return f.words != nil
+}
+
+// Has reports whether the statement may use an object in that schema, which need not exist yet.
+func (f *Footprint) Has(schema string) bool {
+	if !f.bounded() || onAnyPath(schema) || schema == f.role {
+		return true
+	}
+	if _, ofRole := slices.BinarySearch(f.catalog.RoleSchemas, schema); f.asOthers && (ofRole || !f.catalog.schemas.has(schema)) {
+		return true
+	}
+	words, _ := appendWords(make([]string, 0, 4), schema)
+	return !slices.ContainsFunc(words, func(word string) bool {
+		_, found := slices.BinarySearch(f.words, word)
+		return !found
+	})
+}
+
+// Schemas lists those of the catalog's that the footprint has. It is nil if that is all, or too many to be worth telling apart.
+func (f *Footprint) Schemas() []string {
+	const most = 64
+	if !f.bounded() {
+		return nil
+	}
+	index := f.catalog.schemas
+	if len(index.byWord[""]) > most || f.asOthers && len(f.catalog.RoleSchemas) > most {
+		return nil
+	}
+	schemas := append(make([]string, 0, 8), index.byWord[""]...)
+	if f.role != "" {
+		schemas = append(schemas, f.role)
+	}
+	if f.asOthers {
+		schemas = append(schemas, f.catalog.RoleSchemas...)
+	}
+	for _, word := range f.words {
+		for _, schema := range index.byWord[word] {
+			if f.Has(schema) {
+				schemas = append(schemas, schema)
+			}
+		}
+	}
+	if len(schemas) > most {
+		return nil
+	}
+	return sortedOnce(schemas)
+}
+
+// Meets reports whether such a change could change what the statement does.
+func (f *Footprint) Meets(c *Changes) bool {
+	if c.Empty() || !f.DependsOn(c) {
+		return false
+	}
+	// A role's new name may lead $user to any schema.
+	if c.All || len(c.In) == 0 || f.ComputesNames() || slices.Contains(c.Names, Roles) {
+		return true
+	}
+	return slices.ContainsFunc(f.basis.Load().names, func(name string) bool {
+		_, changes := slices.BinarySearch(c.Names, name)
+		return changes && (c.In[name] == nil || slices.ContainsFunc(c.In[name], f.Has))
+	})
+}
+
+// ChangedSince reports whether anything in the footprint may differ from what it was in an earlier version.
+func (f *Footprint) ChangedSince(v Version) bool {
+	c := f.catalog
+	return f.UsesCatalog() && c.changedSince(f.basis.Load(), uint32(v)) &&
+		(c.history.everything.Load() > uint32(v) || f.stamped(&c.history.placed, c.history.stamp, uint32(v)))
+}
+
+// StorageChangedSince reports whether a table in the footprint has had its storage changed since that version.
+func (f *Footprint) StorageChangedSince(v StorageVersion) bool {
+	h := &f.catalog.history.storage
+	return f.catalog.storageSerial > uint32(v) && f.UsesCatalog() && f.stamped(&h.placed, h.stamp, uint32(v))
+}
+
+// Holds reports whether the analysis, which may be of an earlier catalog, is right for the footprint.
+func (f *Footprint) Holds() bool {
+	b := f.basis.Load()
+	return b == nil || f.catalog.holds(b) || !f.ChangedSince(Version(b.serial))
+}
+
+func (f *Footprint) stamped(placed *placedStamps, byName stampOf, since uint32) bool {
+	var schemas []string
+	return slices.ContainsFunc(f.basis.Load().names, func(name string) bool {
+		if name != sqltext.Hole && byName(name).Load() <= since {
+			return false
+		}
+		if schemas == nil {
+			schemas = f.Schemas()
+		}
+		hash := xxh3.HashString(name)
+		later := func(schema string) bool { return placed.at(hash, schema).Load() > since }
+		return name == sqltext.Hole || schemas == nil || later("") || slices.ContainsFunc(schemas, later)
+	})
+}
+
+// Objects returns the statement's Names, with the schemas in which it may use those that have namesakes.
+func (f *Footprint) Objects() Changes {
+	c := Changes{Names: f.Names()}
+	var schemas []string
+	for _, name := range c.Names {
+		if !f.catalog.named(name).manyOfAKind() {
+			continue
+		}
+		if schemas == nil {
+			if schemas = f.Schemas(); schemas == nil {
+				return c
+			}
+		}
+		c.place(name, schemas...)
+	}
+	return c
+}
+
+func (n *named) manyOfAKind() bool { return max(len(n.relations), len(n.functions), len(n.types)) > 1 }
+
+// within returns a test for the schemas of a name's objects, that is quick enough for thousands.
+func (f *Footprint) within(n *named) func(schema string) bool {
+	var schemas []string
+	if n.manyOfAKind() {
+		schemas = f.Schemas()
+	}
+	return func(schema string) bool { return schemas == nil || schema == "" || slices.Contains(schemas, schema) }
+}
+
+// Relations returns the OIDs of those that the statement may use, unless it ComputesNames.
+func (f *Footprint) Relations() (oids []uint32) {
+	for _, name := range f.Names() {
+		n := f.catalog.named(name)
+		has := f.within(n)
+		for _, r := range n.relations {
+			if has(r.Schema) {
+				oids = append(oids, uint32(r.Actions[actRead].key()))
+			}
+		}
+	}
+	return oids
+}
