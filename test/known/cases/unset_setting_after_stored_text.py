@@ -3,7 +3,7 @@
 Steps: a function splices a condition from a table into a query. Others take the idle backends, and the session reads a setting that no stored code or other client has named.
 Expected: NULL, as directly.
 Today: 55000, until the session sets it or connects again.
-Cause: free text could have made it, and no SQL lists custom settings (relay/unmade.go).
+Cause: free text could have made it, and no SQL lists custom settings (relay/custom/unasked.go).
 """
 
 from lib import ask, case

@@ -3,7 +3,7 @@
 Steps: one session inserts under a versioning trigger. It then reads current_setting(name) from pg_settings.
 Expected: an answer, as directly.
 Before: 55000 until the session connects again.
-Cause: checkUnnamed (internal/proxy/relay/unmade.go) refuses every computed name.
+Cause: CheckUnnamed (internal/proxy/relay/custom/unasked.go) refuses every computed name.
 """
 
 from lib import ask, case, failed

@@ -3,7 +3,7 @@
 Steps: PUBLIC may not read pg_proc. Functions declare variables of types in closed schemas, and a superuser calls them. Then a role without USAGE
 there calls them: as a SECURITY DEFINER function's owner, as one of two namesakes, and by a trigger. A role that has USAGE calls its own, after a write.
 Expected: 42501 for the former and no error for the latter, as directly.
-Cause: PL/pgSQL looks a type up once for the life of a backend, and without pg_proc checkSchemaRights (relay/schemarights.go) asked only for the statement's own role.
+Cause: PL/pgSQL looks a type up once for the life of a backend, and without pg_proc CheckSchemaRights (relay/reuse/schemarights.go) asked only for the statement's own role.
 """
 
 from lib import ask, case

@@ -3,7 +3,7 @@
 Steps: a user runs SET ROLE tenant. That role is dropped, and a new one of the same name is granted to the user. The session goes on.
 Expected: an error.
 Before: on another backend it silently is the new role.
-Cause: the session keeps `role` as text, and it is restored by name (internal/proxy/relay/restore.go). Only the login's role is held by its OID.
+Cause: the session keeps `role` as text, and it is restored by name (internal/proxy/relay/settings/roles.go). Only the login's role is held by its OID.
 """
 
 import time

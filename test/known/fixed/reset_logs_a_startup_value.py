@@ -2,7 +2,7 @@
 
 Steps: a session with such a value is pinned by a temporary table, and the server logs statements without their parameters. It begins a block with RESET. With CONTROL=1 it is not pinned.
 Expected: no logged statement has the value.
-Cause: Session.setAgain (internal/proxy/relay/restore.go) used SET, since set_config would take the block's snapshot too early.
+Cause: Restoration.setAgain (internal/proxy/relay/startup/restore.go) used SET, since set_config would take the block's snapshot too early.
 """
 
 import os

@@ -4,7 +4,7 @@ Steps: a table's trigger lifts statement_timeout for a bulk row, and for no othe
 statement_timeout by ALTER SYSTEM, and reloads.
 Expected: the session has the new timeout on every backend, as directly. With CONTROL=1 it inserts nothing.
 Before: it keeps the old default for good, on all backends or on all but the one that ran the trigger.
-Cause: keepSetting (internal/proxy/relay/settings.go) makes whatever is read back the session's own. noteSetByCode (definer.go) asks for the source only if the
+Cause: keepSetting (internal/proxy/relay/settings/changes.go) makes whatever is read back the session's own. noteSetByCode (definer.go) asks for the source only if the
 setting is not one that anybody may change. A RESET in code, a SET that a handler rolls back, and set_config(name, NULL, false) do the same.
 """
 

@@ -3,7 +3,7 @@
 Steps: f declares a variable of a type in the schema priv, and a superuser calls it. Then a session calls it through a SECURITY DEFINER function whose owner lacks USAGE there.
 Expected: 42501, as directly.
 Before: the call succeeded. So did one of a function that has namesakes, if they declare types of one name in several schemas.
-Cause: PL/pgSQL looks a type up once for the life of a backend, and checkSchemaRights (relay/schemarights.go) asked only for the statement's own role.
+Cause: PL/pgSQL looks a type up once for the life of a backend, and CheckSchemaRights (relay/reuse/schemarights.go) asked only for the statement's own role.
 """
 
 from lib import case

@@ -3,7 +3,7 @@
 Steps: a function splices a condition into a query. The session then reads a setting that no stored code or other client has named.
 Expected: NULL, as directly.
 Before: 55000, until the session sets it or connects again.
-Cause: free text could have made it, and no SQL lists custom settings (checkUnnamed in relay/unnamed.go).
+Cause: free text could have made it, and no SQL lists custom settings (CheckUnnamed in relay/custom/unasked.go).
 """
 
 from lib import ask, case
