@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/login"
@@ -47,7 +48,7 @@ type Backend struct {
 	cancelDial    func()
 	probes        proof.Probes
 	beforeProbe   []waiter // reads that ended before the next probe to be answered
-	checks        schemaChecks
+	checks        judgement.Checks
 	notifications ring.Queue[heldNotification]
 	withheld      rounds.Withheld
 	warmth        warm.Warmth

@@ -47,7 +47,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if w.tenure.Refresh() == 0 && !db.Whole() && !db.Analyzer().Builtin() {
 		w.tenure.Requested(db.Refreshes().Request(*db.Changing(), "pg_namespace"))
 	}
-	text := w.text
+	text := w.judgement.Text()
 	if w.Script.Active() {
 		text = w.running()
 	}
@@ -105,9 +105,9 @@ func (s *Session) awaitsSchema() bool {
 	if w.tenure.Refresh() == 0 {
 		return false
 	}
-	if w.refreshAfter = max(w.refreshAfter, w.tenure.Refresh()); !s.class.db.Current(w.tenure.Refresh()) {
+	if w.judgement.AlsoAwait(w.tenure.Refresh()); !s.class.db.Current(w.tenure.Refresh()) {
 		return s.awaitsCatalog()
 	}
-	w.refreshSince = 0
+	w.judgement.Waited()
 	return false
 }

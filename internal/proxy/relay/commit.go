@@ -135,7 +135,7 @@ func (s *Session) mark() {
 			s.readSettings(exchange.Closing)
 		}
 		s.flush()
-	} else if b := s.backend; !async && b.checks.Pending(w.check) && b.Line.Waiting() > 0 {
+	} else if b := s.backend; !async && b.checks.Pending(w.judgement.Check()) && b.Line.Waiting() > 0 {
 		s.flush() // another session may follow the commit once the check is answered
 	}
 	if w.mayDefer() && !w.sets.TriggersMaySet() && !late {
@@ -159,7 +159,7 @@ func (s *Session) mark() {
 // the commit without waiting, and is sent again if that assumption fails.
 func (s *Session) sendEpilogue() {
 	w := s.w
-	if w.epilogue.Send(); w.own.Has(exchange.PutOffCheck) {
+	if w.epilogue.Send(); w.judgement.IsPutOff() {
 		s.checkSchema(exchange.Optional) // a failed block could not run it
 	}
 	s.w.signed.SignOffAfter((*sender)(s), &s.w.commit)

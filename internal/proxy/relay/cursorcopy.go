@@ -65,7 +65,7 @@ func (s *Session) returnsCursors(stmts []effects.Statement, bind []byte, ahead b
 	if _, _, flags := s.needsOf(stmts); !cursors.NeedBackend(slices.Concat(stmts, s.executes(&stmts[0])), flags) {
 		return false
 	}
-	text := w.text
+	text := w.judgement.Text()
 	if w.Script.Active() {
 		text = w.Script.Text()
 	}

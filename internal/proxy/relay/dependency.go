@@ -32,7 +32,7 @@ func (s *Session) noteDependency(st *effects.Statement) {
 	s.restOn(on, tables)
 	w.tenure.Executing(st)
 	for _, p := range w.portals.FetchedBy(st) {
-		if !p.Sent() && !provenReads(p.Query.Statements) { // this runs it, and gives no count of its own
+		if !p.Sent() && !effects.ProvenReads(p.Query.Statements) { // this runs it, and gives no count of its own
 			s.restOn(effects.OnChance, nil)
 		}
 	}

@@ -99,7 +99,7 @@ func (b *Backend) checkRoom() flow.Step {
 // checkGate has the session wait unless it may use the server now.
 func (s *Session) checkGate(needsCatalog bool) flow.Step {
 	r, w, db := s.r, s.w, s.class.db
-	open := r.serving() && (w.started || w.history.Recovered() || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.refresh))
+	open := r.serving() && (w.started || w.history.Recovered() || !r.holding(db) && !r.awaitsFence(db) && (!w.HasBlock() || !r.switchover.BetweenPulses(r.view.Epoch, r.now)) || s.goesFirst() || s.pin == session.Channels || s.mayFinish() || s.holdsUpPause()) && (!needsCatalog || db.Current(w.judgement.Before()))
 	return flow.If(!open, flow.WaitAtGate)
 }
 

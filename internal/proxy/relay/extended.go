@@ -257,7 +257,7 @@ func (s *Session) execute(msg []byte) {
 			return
 		}
 		w.executing = p.Statement
-		w.history.Executes(provenReads(stmts)) // a command does not come by noteDependency
+		w.history.Executes(effects.ProvenReads(stmts)) // a command does not come by noteDependency
 		if handled, done := s.cursorCommand(p.Query, stmts, false, p, limit); handled {
 			if done {
 				w.Consume(len(msg))

@@ -75,6 +75,6 @@ func (s *Session) asAttempt() tenure.Attempt {
 	w := s.w
 	return tenure.Attempt{
 		Reader: (*statementReader)(s), Flags: w.flags, Changes: w.delta.Len(), Seen: s.r.surelySeen(), Barred: w.basis.Bar(w.asRun()) != "",
-		InOpenBlock: w.HasBlock() && w.Status() != wire.Failed, SnapshotTaken: w.snapshotTaken, HeardSettings: w.own.Has(exchange.HeardSettings), FirstRun: !w.history.Recovered() && !w.stale && !w.avoid.Distrusted(),
+		InOpenBlock: w.HasBlock() && w.Status() != wire.Failed, SnapshotTaken: w.snapshotTaken, HeardSettings: w.own.Has(exchange.HeardSettings), FirstRun: !w.history.Recovered() && !w.judgement.Stale() && !w.avoid.Distrusted(),
 	}
 }

@@ -30,7 +30,7 @@ func (s *Session) heard() {
 // to its client. If not, the current step will run again when it may.
 func (s *Session) mayAnswer() bool {
 	w := s.w
-	if s.sendAtRequestEnd() && !s.caughtUp() || w.check != 0 && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
+	if s.sendAtRequestEnd() && !s.caughtUp() || w.judgement.Unchecked() && !s.judgedAgain() || !s.basisHolds() || s.awaitsSeal() {
 		return false
 	}
 	if w.out.Unproven() {

@@ -31,7 +31,7 @@ func (s *Session) keepJournal() {
 
 // refersToInput reports whether input that has been read may be read again. A text is kept once it has been judged, even if no backend got it.
 func (w *work) refersToInput() bool {
-	return w.Script.Active() || w.started || len(w.relied) > 0
+	return w.Script.Active() || w.started || len(w.judgement.Relied()) > 0
 }
 
 // charge drops a journal that has passed a cap, unless the attempt is sure to need it.
@@ -50,7 +50,7 @@ func (s *Session) charge() {
 	if w.journal.Charge(kept, &r.journals, r.cfg.JournalCaps()) || w.journal.Verifying() || w.seat.Limited() || w.train.Planned() && w.replica {
 		return
 	}
-	if w.plan.Read() && !w.journal.Told() || s.awaitsFailingCheck() || w.overran {
+	if w.plan.Read() && !w.journal.Told() || s.backend != nil && w.judgement.MayFail(&s.backend.checks) || w.overran {
 		return // it may have to run again with no fault
 	}
 	w.journal.Drop(&r.journals)

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -41,7 +42,7 @@ func (w *work) noteAnswered() {
 // noteReplyTo follows a reply to the client's statement.
 func (w *work) noteReplyTo(e *expect) {
 	w.displacement.NoteReply(e.fx)
-	w.tenure.Replied(e.fx, !w.stale && !w.avoid.Distrusted(), w.flags, w.plan.Read())
+	w.tenure.Replied(e.fx, !w.judgement.Stale() && !w.avoid.Distrusted(), w.flags, w.plan.Read())
 }
 
 // noteLocksShown follows output that a client has been given for the first time. What a failover would cost it then goes into the forecast.
@@ -72,7 +73,7 @@ func (s *Session) yieldsToReplays(stmts []effects.Statement) bool {
 		return !w.journal.Verifying()
 	case !r.frontier.Latest.Replaying, s.goesFirst():
 		return false
-	case !w.HasBlock() && w.flags&commit.Markable == 0 && provenReads(stmts), s.avoidsReplays(stmts):
+	case !w.HasBlock() && w.flags&commit.Markable == 0 && effects.ProvenReads(stmts), s.avoidsReplays(stmts):
 		return false
 	case w.clock.Began() != 0 && r.replays.Yield():
 		r.frontier.Ticket()
@@ -120,14 +121,14 @@ func (s *Session) settleReplay(inTime bool) {
 // firstRun returns the queries of an attempt that is lost, or nil unless they tell all that it has locked.
 func (s *Session) firstRun() (queries []*effects.Query) {
 	w := s.w
-	if !s.keepsToRows() || len(w.relied) >= mostRelied/2 || replayqueue.CallsFunction(w.journal.In) {
+	if !s.keepsToRows() || !w.judgement.Complete() || replayqueue.CallsFunction(w.journal.In) {
 		return nil
 	}
-	for _, on := range w.relied {
-		if s.class.db.Analyzer().ChangedSince(on.query, on.version) {
+	for _, on := range w.judgement.Relied() {
+		if on.Changed(s.class.db.Copy) {
 			return nil
 		}
-		queries = append(queries, on.query)
+		queries = append(queries, on.Query())
 	}
 	return queries
 }
@@ -135,7 +136,7 @@ func (s *Session) firstRun() (queries []*effects.Query) {
 // keepsToRows reports whether the analyses that the attempt relies on tell all that it locks.
 func (s *Session) keepsToRows() bool {
 	w := s.w
-	return w.flags&effects.BeyondRows == 0 && s.pin == 0 && !s.locks.Any() && !w.stale && !w.journal.Dropped()
+	return w.flags&effects.BeyondRows == 0 && s.pin == 0 && !s.locks.Any() && !w.judgement.Stale() && !w.journal.Dropped()
 }
 
 // tablesOfReplays returns nil if other work must go on waiting, as when it could notify unheard.
@@ -164,5 +165,5 @@ func (s *Session) avoidsReplays(stmts []effects.Statement) bool {
 	if !named || !s.keepsToRows() || effects.AnyOf(stmts, effects.BeyondRows) || !s.class.db.Whole() {
 		return false
 	}
-	return !slices.ContainsFunc(s.w.relied, func(on relied) bool { return on.query.DependsOn(&kept) || !on.query.StaysWithinTables() })
+	return !slices.ContainsFunc(s.w.judgement.Relied(), func(on judgement.Relied) bool { return on.Query().DependsOn(&kept) || !on.Query().StaysWithinTables() })
 }

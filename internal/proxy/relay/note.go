@@ -42,7 +42,9 @@ func (s *Session) note(stmts []effects.Statement) {
 		if st.Splices {
 			flags |= effects.Outside
 		}
-		w.mayCommit = w.mayCommit || st.MayCommit && flags&effects.Opaque != 0
+		if st.MayCommit && flags&effects.Opaque != 0 {
+			w.judgement.RanUnknownProcedure()
+		}
 		s.noteSequences(st)
 		w.holdings.note(st, s.escapesAnalysis(st))
 		if w.made.add(st); flags&effects.Writes != 0 {

@@ -20,7 +20,7 @@ func (s *Session) outlineInto(t *outline.Txn) {
 	t.Analyzer, t.Query, t.Settings, t.Startup, t.Delta, t.Source = s.class.db.Analyzer(), w.query, &s.settings, &s.startup, &w.delta, (*source)(s)
 	t.Now, t.Flags, t.Pin, t.Greeted = s.r.now, w.flags, s.pin, s.told != nil
 	t.Started, t.Executed, t.Block, t.InBlock, t.Failed = w.started, w.executed, w.HasBlock(), w.inBlock(), w.Status() == wire.Failed
-	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.plan.Read(), w.replica, w.stale
+	t.Simple, t.Read, t.Replica, t.Stale = w.Script.Active(), w.plan.Read(), w.replica, w.judgement.Stale()
 	t.Snapshot, t.SnapshotTaken, t.Queried = w.snapshot, w.snapshotTaken, w.putBack.Queried()
 }
 

@@ -61,7 +61,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
 		facts |= probe.Invalidated // there it takes no statement
-		w.own.Settle(exchange.PutOffCheck)
+		w.judgement.CatchUp()
 	} else if !putOff && s.checkSchema(exchange.Support) {
 		s.askWithLastValues(facts)
 		return true

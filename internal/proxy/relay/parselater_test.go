@@ -40,7 +40,7 @@ func TestTheNextRequestDoesNotOverwriteATextThatHasBeenJudged(t *testing.T) {
 	w.want("the Parse", preparer.answer(), "")
 	preparer.s.Receive(encode(&pgproto3.Close{ObjectType: 'S', Name: "an older statement"}))
 	work := preparer.s.w
-	w.want("the text that is judged again", string(work.relied[0].text), insertRow)
+	w.want("the text that is judged again", string(work.judgement.Relied()[0].Text()), insertRow)
 }
 
 // failingLogins fails every dial with its error, unless that is nil.

@@ -22,8 +22,8 @@ type leftBehind struct {
 // escapesAnalysis is unseen, but for the transaction's temporary functions. A call of one is followed, or else counts as unknown.
 func (s *Session) escapesAnalysis(st *effects.Statement) bool {
 	w := s.w
-	escapes := w.holdings.Escapes(st, w.flags, s.pin, !w.stale && s.unseen(st))
-	return w.stale || escapes
+	escapes := w.holdings.Escapes(st, w.flags, s.pin, !w.judgement.Stale() && s.unseen(st))
+	return w.judgement.Stale() || escapes
 }
 
 // note follows a statement that is being sent. unseen says that it may do more than its analysis shows.
@@ -37,7 +37,7 @@ func (s *Session) nextPin() session.Holdings {
 	switch w := s.w; {
 	case s.hub != nil && w.executed:
 		return session.Channels
-	case w.doubts.Opaque(), w.doubts.Blind(), s.pin == session.Unnamed, w.mayCommit && w.commit.ByItself():
+	case w.doubts.Opaque(), w.doubts.Blind(), s.pin == session.Unnamed, w.judgement.MayCommit() && w.commit.ByItself():
 		return session.Unnamed
 	case w.holdings.Read():
 		return w.holdings.Found()

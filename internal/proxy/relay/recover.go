@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/interruption"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/placing"
@@ -144,8 +145,8 @@ func (s *Session) mayHaveWrittenUnmarked() bool {
 	case w.released != nil: // it has been judged again
 		return w.flags&effects.Writes != 0
 	}
-	return slices.ContainsFunc(w.relied, func(on relied) bool {
-		return runsCode(on.query) && (on.query.DependsOn(db.Changing()) || db.Analyzer().ChangedSince(on.query, w.firstJudged))
+	return slices.ContainsFunc(w.judgement.Relied(), func(on judgement.Relied) bool {
+		return on.Query().RunsCode() && (on.Query().DependsOn(db.Changing()) || db.Analyzer().ChangedSince(on.Query(), w.firstJudged))
 	})
 }
 
@@ -251,7 +252,7 @@ func (s *Session) lostState() *wire.Error {
 	case lost != nil:
 		return lost
 	case s.leftUnjudged():
-		return errLostToDefinition
+		return judgement.ErrLeftState
 	}
 	return ruling.Changes(&w.commit, &w.delta)
 }

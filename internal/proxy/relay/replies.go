@@ -172,7 +172,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 		b := s.backend
 		w.draws.NoteRows()
 		w.noteReplyTo(e)
-		if s.pass(msg, false); s.backend == b && !w.plan.Read() && !w.seat.Limited() && !s.awaitsFailingCheck() && (!w.commit.Ending() || w.flight.Asked() > 0) {
+		if s.pass(msg, false); s.backend == b && !w.plan.Read() && !w.seat.Limited() && !s.w.judgement.MayFail(&b.checks) && (!w.commit.Ending() || w.flight.Asked() > 0) {
 			s.deliverPart(false) // a long statement may be reporting its progress; a quick one may yet have to run again
 		}
 	}

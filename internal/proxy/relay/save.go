@@ -1,13 +1,13 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/ruling"
@@ -190,7 +190,7 @@ func (s *Session) heldByProcess() *wire.Error {
 	case s.listening.Any():
 		return leftover.Lost(session.Channels)
 	case s.unjudged != nil:
-		return errLostToDefinition
+		return judgement.ErrLeftState
 	case s.cursors.Any():
 		return leftover.Lost(session.HeldCursors)
 	case s.locks.Claim() != nil, s.locks.OwesUnlock(), s.locks.CountedOn():
@@ -245,8 +245,8 @@ func (s *Session) lostIfCommitted(replied bool) *wire.Error {
 		return lost
 	case !replied && s.statements.ChangedBySQL(w.out.Told):
 		return ruling.ErrStatementsLost
-	case w.check != 0 && slices.ContainsFunc(w.relied, s.class.db.mayHaveChanged): // last, since a successor may lift it
-		return errLostToDefinition
+	case w.judgement.InDoubt(s.class.db.Copy): // last, since a successor may lift it
+		return judgement.ErrLeftState
 	}
 	return nil
 }

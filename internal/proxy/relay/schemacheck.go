@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/proxy/session"
@@ -18,49 +19,29 @@ import (
 // This file sends the schema check behind the statements, and takes its answer. Package schemawatch says what that is for,
 // and schemawait.go has the sessions wait for the refresh that it calls for.
 
-var (
-	sqlSchemaCheck        = session.Own(probe.SchemaCheck)
-	sqlFailingSchemaCheck = session.Own(probe.FailingSchemaCheck, exchange.OIDText)
+var firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
 
-	sqlSignedSchemaCheck        = session.Own(probe.SignedSchemaCheck, exchange.OIDText)
-	sqlFailingSignedSchemaCheck = session.Own(probe.FailingSignedSchemaCheck, exchange.OIDText, exchange.OIDText)
-
-	sqlDomainCheck        = session.Own(probe.DomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText)
-	sqlFailingDomainCheck = session.Own(probe.FailingDomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText, exchange.OIDText)
-
-	firstCheck = wire.AppendText(nil, wire.Query, probe.SchemaCheck)
-)
-
-// schemaChecks is a backend's.
-type schemaChecks struct {
-	schemawatch.Checks
-	left      bool   // a session has left ahead of its check's answer
-	gathering bool   // reads are being sent, and one check will do for all
-	heard     uint64 // the database's news when a statement was last judged there
-}
-
-// needCheck follows a statement that is being executed. A check would take the snapshot after one that does not.
+// needCheck follows a statement that is being executed.
 func (s *Session) needCheck(st *effects.Statement) {
 	w, db := s.w, s.class.db
-	command := st.Flags&(effects.NeedsBlock|effects.ResetsAll) != 0 || effects.IsBare(st) || len(st.Sets) > 0 && st.Sets[0].Reset
-	if command || st.Kind != effects.Plain && st.Kind != effects.Execute || db.Analyzer().Builtin() ||
+	if !judgement.IsChecked(st) || db.Analyzer().Builtin() ||
 		w.flags&effects.Opaque != 0 || s.pin == session.Unnamed { // those keep the backend
 		return
 	}
 	if w.flags&effects.Schema != 0 {
-		w.owesRefresh = true // its own DDL would set a check off
+		w.judgement.NeedRefreshAtEnd() // its own DDL would set a check off
 		return
 	}
-	if slices.ContainsFunc(w.relied, func(on relied) bool { return on.query.HasNames() }) ||
+	if w.judgement.HasNames() ||
 		w.seat.Shared() && slices.ContainsFunc(s.backend.users, (*Session).owesCheck) {
-		w.check, w.unchecked, w.behindLeaver = s.backend.checks.Next(), 0, s.backend.checks.left
-		w.owesRefresh = w.owesRefresh || w.HasBlock() && db.Analyzer().Untriggered() // see sendCheck
-		w.owesDomains = true
+		if w.judgement.NeedCheck(&s.backend.checks); w.HasBlock() && db.Analyzer().Untriggered() {
+			w.judgement.NeedRefreshAtEnd() // see sendCheck
+		}
 		w.draws.NeedsCheck(st, w.plan.Read())
 	}
 }
 
-func (s *Session) owesCheck() bool { return !s.backend.checks.Sent(s.w.check) }
+func (s *Session) owesCheck() bool { return s.w.judgement.Owes(&s.backend.checks) }
 
 // putsOffCheck reports whether the check that a request needs is left to the end of its block. Until then the block keeps
 // its backend, with whatever a new definition has left there. But a statement may have gone without a setting, and
@@ -70,16 +51,16 @@ func (s *Session) putsOffCheck() bool {
 	if !s.owesCheck() {
 		return false
 	}
-	if w.own.Settle(exchange.PutOffCheck); s.promptChecks > 0 {
+	if w.judgement.CatchUp(); s.promptChecks > 0 {
 		s.promptChecks--
 		return false
 	}
 	_, withoutTrigger := s.class.logins.Value("holdfast.event_trigger")
 	if w.HasBlock() && !w.history.Recovered() && !w.draws.WillShowLate() && w.flags&needCheckFirst == 0 && !w.delta.HasSavepoint() &&
 		s.class.db.Watched() && !withoutTrigger && !s.differsInSettings() {
-		w.own.Note(exchange.PutOffCheck)
+		w.judgement.PutOff()
 	}
-	return w.own.Has(exchange.PutOffCheck)
+	return w.judgement.IsPutOff()
 }
 
 // needCheckFirst is the effects that depend on what earlier statements did, cannot be undone, or would set a check off.
@@ -89,7 +70,7 @@ const needCheckFirst = commit.Lasting | effects.ReadsSequence
 // If it returns false, the session is waiting, or has left its backend.
 func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 	w := s.w
-	if !w.own.Has(exchange.PutOffCheck) || w.check == 0 || w.Status() == wire.Failed ||
+	if !w.judgement.IsPutOff() || !w.judgement.Unchecked() || w.Status() == wire.Failed ||
 		!slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&needCheckFirst != 0 || st.Kind == effects.Savepoint }) {
 		return true
 	}
@@ -97,38 +78,41 @@ func (s *Session) checkedBefore(stmts []effects.Statement) bool {
 	if s.checkSchema(exchange.Support); !s.caughtUp() || !s.judgedAgain() {
 		return false
 	}
-	w.own.Settle(exchange.PutOffCheck)
+	w.judgement.CatchUp()
 	return true
 }
 
 // checkSchema sends the check that the session's statements need, and reports whether they needed one.
 func (s *Session) checkSchema(role exchange.Role) bool {
-	if !s.owesCheck() || s.w.plan.Read() && s.backend.checks.gathering {
+	if !s.owesCheck() || s.w.plan.Read() && s.backend.checks.Gathering() {
 		return false
 	}
 	if s.w.plan.Read() {
 		role = exchange.Optional
 	}
-	s.sendCheck(sqlSchemaCheck, role)
+	s.sendCheck(role)
 	return true
 }
 
 // sendCheck has it also look for the changes that only the event trigger would tell, or else for those to domains.
 // Both would keep locks on the catalogs while a block's client is idle. So a block has a refresh at its end for the
 // first, and leaves the second to its end unless a statement may have gone without a setting.
-func (s *Session) sendCheck(st *session.Statement, role exchange.Role, args ...[]byte) {
+// With an argument, which is the name that it fails by, it is a failing check.
+func (s *Session) sendCheck(role exchange.Role, args ...[]byte) {
 	w, b := s.w, s.backend
-	fails, signed, ofDomains := st == sqlFailingSchemaCheck, sqlSignedSchemaCheck, sqlDomainCheck
-	if b.checks.Send(fails); fails {
-		signed, ofDomains = sqlFailingSignedSchemaCheck, sqlFailingDomainCheck
-	}
+	form, fails := judgement.Plain, args != nil
+	b.checks.Send(fails)
 	if sign := s.class.db.Analyzer().UnheardSign(); sign != "" && !w.HasBlock() {
-		st, args = signed, append(args, []byte(sign))
+		form, args = judgement.Signed, append(args, []byte(sign))
 	} else if !w.HasBlock() || role != exchange.Support || s.differsInSettings() {
 		if domains := b.domainsToCheck(); domains != nil {
-			st, args = ofDomains, append(args, domains...)
+			form, args = judgement.OfDomains, append(args, domains...)
 		}
-		w.owesDomains = false
+		w.judgement.DomainsChecked()
+	}
+	st := form.Answering
+	if fails {
+		st = form.Failing
 	}
 	s.run(st, role, args...).readAs(exchange.SchemaChecked)
 }
@@ -138,11 +122,9 @@ func (b *Backend) domainsToCheck() [][]byte {
 	analyzer, onlyReads := b.class.db.Analyzer(), true
 	var domains []effects.Domain
 	for _, s := range b.users {
-		if s.w != nil && s.w.owesDomains {
+		if s.w != nil && s.w.judgement.OwesDomains() {
 			onlyReads = onlyReads && s.w.plan.Read()
-			for _, on := range s.w.relied {
-				domains = analyzer.AppendDomains(domains, on.query)
-			}
+			domains = s.w.judgement.AppendDomains(domains, analyzer)
 		}
 	}
 	return analyzer.DomainCheckArguments(domains, onlyReads)
@@ -152,14 +134,14 @@ func (b *Backend) domainsToCheck() [][]byte {
 // short, to wait for some reply. Without a check, those ahead of it would then wait for the agent.
 func (b *Backend) checkReads() {
 	last := b.last()
-	if b.checks.gathering = false; last == nil || !last.w.plan.Read() || !last.w.flight.Draining() || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
+	if b.checks.Gathered(); last == nil || !last.w.plan.Read() || !last.w.flight.Draining() || !slices.ContainsFunc(b.users, (*Session).owesCheck) {
 		return
 	}
 	if !last.w.flight.Open() {
-		last.sendCheck(sqlSchemaCheck, exchange.Optional)
+		last.sendCheck(exchange.Optional)
 		last.send(syncMessage, exchange.Optional)
 	} else if len(b.users) > 1 {
-		last.sendCheck(sqlSchemaCheck, exchange.Support)
+		last.sendCheck(exchange.Support)
 		last.flush()
 	}
 }
@@ -169,14 +151,14 @@ func (b *Backend) checkReads() {
 // nobody may run behind it meanwhile. So it fails by the check, or else waits for the answer.
 func (s *Session) checkedForCommit(commits bool) bool {
 	w, b := s.w, s.backend
-	if w.owesDomains && !w.owesRefresh && !w.plan.Read() && w.Status() != wire.Failed && !s.owesCheck() && b.domainsToCheck() != nil {
-		w.check, w.unchecked = b.checks.Next(), 0
+	if w.judgement.LacksDomainCheck(&b.checks) && !w.plan.Read() && w.Status() != wire.Failed && b.domainsToCheck() != nil {
+		w.judgement.CheckAgain(&b.checks)
 	}
 	switch {
-	case w.check == 0 || w.Status() == wire.Failed:
+	case !w.judgement.Unchecked() || w.Status() == wire.Failed:
 		return true
 	case s.owesCheck() && commits && s.mayFailByCheck():
-		s.sendCheck(sqlFailingSchemaCheck, exchange.Loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
+		s.sendCheck(exchange.Loan, strconv.AppendInt([]byte(session.ReservedPrefix+"invalidated_"), int64(b.checks.Failures()), 10))
 		return true
 	case !commits || w.flags&commit.Markable == 0 || w.commit.ByItself() || !s.differsInSettings():
 		s.checkSchema(exchange.Closing)
@@ -192,11 +174,7 @@ func (s *Session) mayFailByCheck() bool {
 	w, db, checks := s.w, s.class.db, &s.backend.checks
 	able := w.plan.LoneWrite() && !w.avoid.Stacks() && !w.history.Recovered() && !w.journal.Dropped() && w.shape.Quick() &&
 		(len(w.delta.Advanced) == 0 || len(s.backend.users) > 1 || s.class.sessions >= crowd)
-	return (w.seat.Limited() || able && s.differsInSettings()) && checks.heard == db.News() && checks.Settled() && s.vouched() && s.leavesNothing()
-}
-
-func (s *Session) awaitsFailingCheck() bool {
-	return s.w.check != 0 && s.backend != nil && s.backend.checks.Fails(s.w.check)
+	return (w.seat.Limited() || able && s.differsInSettings()) && w.judgement.LikelyToPass(db.Copy, checks) && s.leavesNothing()
 }
 
 // arm uses up a new backend's first check, which is always true, so that the refresh is over before a statement needs it.
@@ -231,13 +209,13 @@ func (b *Backend) gotCheck(msg []byte) {
 	if b.checks.Answer(); isTrue(row.Value()) {
 		b.invalidate(0)
 	}
-	b.checks.left = false
+	b.checks.Cleared()
 	if needed, _ := b.checks.Needed(); !b.replica && !db.Refreshes().CoverAll(needed) {
 		// The refresh need not wait for a commit to end, or for a new backend to be confirmed.
 		if len(b.users) == 0 && db.Refreshes().Next() <= needed {
 			db.Refreshes().Request(effects.Changes{})
 		} else if len(b.users) > 0 && b.users[0].w != nil {
-			b.users[0].needRefresh(needed)
+			b.users[0].w.judgement.NeedRefresh(db.Copy, needed)
 		}
 		db.Advance()
 	}
@@ -267,7 +245,7 @@ func (b *Backend) invalidate(n schemawatch.Check) {
 	if b.checks.Invalidate(n, b.class.db.Refreshes().Next()); b.replica {
 		b.checks.AwaitPrimary(b.r.frontier.ReadTicket(), b.r.now+proof.SlowestFrontier)
 	}
-	if b.checks.left {
+	if b.checks.Left() {
 		b.reuse.LeftUnjudged()
 	}
 }

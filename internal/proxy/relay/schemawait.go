@@ -1,46 +1,32 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 
 	"holdfast/internal/proxy/relay/flow"
-	"holdfast/internal/proxy/relay/pacing"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/effects"
 )
-
-// An analysis is vouched for on a backend if the catalog has been refreshed for its names since the backend's
-// last invalidation. No transaction is answered, or leaves its backend, on any other.
-
-// vouched reports whether the attempt's analyses hold, as far as the backend has been checked.
-func (s *Session) vouched() bool {
-	db := s.class.db
-	needed, known := s.backend.checks.Needed()
-	return known && !slices.ContainsFunc(s.w.relied, func(on relied) bool {
-		return !db.Refreshes().Cover(on.query, needed) || db.NeedsWholePass(on.query, needed) || db.Analyzer().ChangedSince(on.query, on.version)
-	})
-}
 
 // refreshForCheck asks for the refresh that the attempt's analyses need. If it returns false, the session is waiting.
 func (s *Session) refreshForCheck() bool {
 	r, w, b, db := s.r, s.w, s.backend, s.class.db
-	if b.checks.Pending(w.check) && w.unchecked == 0 {
+	if b.checks.Pending(w.judgement.Check()) && !w.judgement.GaveUpCheck() {
 		r.rejudging = append(r.rejudging, s.park(flow.ForReplies)) // it is behind another's read
 		return false
 	}
-	answered := b.checks.Answered(w.check)
+	answered := b.checks.Answered(w.judgement.Check())
 	if w.overran || !answered && w.commit.Failed() && !s.differsInSettings() && !w.plansLate() {
 		s.leaveUnjudged() // the rollback has undone nearly all that it can have done
-		w.check = 0
+		w.judgement.Abandon()
 		return true
 	}
-	if !answered && w.unchecked == 0 {
-		w.unchecked = db.Refreshes().Next()
+	if !answered {
+		w.judgement.GiveUpCheck(db.Copy)
 	}
-	if !answered && w.plansLate() && !b.checks.Invalidated(w.check) {
-		b.invalidate(w.check) // the worst is assumed
+	if !answered && w.plansLate() && !b.checks.Invalidated(w.judgement.Check()) {
+		b.invalidate(w.judgement.Check()) // the worst is assumed
 	}
 	if b.checks.WorthWaiting(&r.frontier, r.visibility.Visible(), db.Refreshes().Next(), r.now) {
 		waiting := s.park(flow.ForTask)
@@ -48,62 +34,37 @@ func (s *Session) refreshForCheck() bool {
 		r.rejudging = append(r.rejudging, waiting)
 		return false
 	}
-	needed, _ := b.checks.Needed()
-	s.needRefresh(max(needed, w.unchecked))
+	w.judgement.CheckEnded(db.Copy, &b.checks)
 	return true
 }
 
-// needRefresh has the attempt wait for a refresh, unless its names are known as they were at that one or later. It is asked again afterwards.
-func (s *Session) needRefresh(earliest schemawatch.Refresh) {
-	db := s.class.db
-	for _, on := range s.w.relied {
-		needed := db.Refreshes().Needed(on.query, earliest)
-		if needed == 0 && db.NeedsWholePass(on.query, earliest) {
-			needed = db.Refreshes().Request(effects.Changes{All: true})
-		}
-		s.w.refreshAfter = max(s.w.refreshAfter, needed)
-	}
-}
-
-// mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come. The
-// statement has its locks by now, so a refresh can stand for that. If not, the backend is paused, or the session has left it.
+// mayPassPart reports whether the client may be given the start of a large result, whose check is yet to come.
+// If not, the backend is paused, or the session has left it.
 func (s *Session) mayPassPart() bool {
 	r, w, db := s.r, s.w, s.class.db
-	if w.check == 0 || w.unchecked == 0 && !s.differsInSettings() {
+	if !w.judgement.Unchecked() || !w.judgement.GaveUpCheck() && !s.differsInSettings() {
 		return true
 	}
-	if w.unchecked == 0 {
-		w.unchecked = db.Refreshes().Next()
-	}
-	if s.needRefresh(w.unchecked); !db.Current(w.refreshAfter) {
+	if w.judgement.HoldsPart(db.Copy, r.now) {
 		s.backend.pause()
-		r.refreshing, w.partSince = append(r.refreshing, s.backend), cmp.Or(w.partSince, r.now)
+		r.refreshing = append(r.refreshing, s.backend)
 		return false
 	}
-	w.partSince = 0
-	for _, on := range w.relied {
-		if !on.fresh || !db.Analyzer().ChangedSince(on.query, on.version) {
+	for _, on := range w.judgement.Relied() {
+		if !on.Fresh() || !on.Changed(s.class.db.Copy) {
 			continue
 		}
-		switch q := s.quick(on.text); {
-		case q != nil && !s.lacksSettings(moreThan(on.query, q)), w.commit.Ending() && !w.plan.Read():
+		switch q := s.quick(on.Text()); {
+		case q != nil && !s.lacksSettings(judgement.MoreThan(on.Query(), q)), w.commit.Ending() && !w.plan.Read():
 			continue
 		case s.movable() && (q == nil || !effects.AnyOf(q.Statements, effects.Outside|effects.SetsSequence)):
 			s.rerunAlone()
 		default:
-			s.fail(errSchemaChanged)
+			s.fail(judgement.ErrChanged)
 		}
 		return false
 	}
 	return true
-}
-
-// holdsEnoughUnjudged reports whether a backend that mayPassPart has paused stays so. That has
-// a limit, since the refresh may be waiting for a lock that only the statement's end will free.
-func (s *Session) holdsEnoughUnjudged() bool {
-	r, w := s.r, s.w
-	return w != nil && w.out.Len() >= pacing.HoldBackUnproven && w.partSince != 0 && r.now-w.partSince < r.longWait() &&
-		!s.class.db.Current(w.refreshAfter)
 }
 
 // noteEnd follows a ReadyForQuery. It takes down what would be lost while the session waits to be judged, and others run.
@@ -112,7 +73,7 @@ func (s *Session) noteEnd() {
 	if w.seat != placing.Alone {
 		s.noteParameters()
 	}
-	if w.plan.Read() && w.check != 0 {
+	if w.plan.Read() && w.judgement.Unchecked() {
 		w.observeCostEarly(&s.backend.Backend, s.r.now)
 	}
 }
@@ -120,10 +81,9 @@ func (s *Session) noteEnd() {
 // skipsCheck has a read that is over stop waiting for its check, which is behind a slow one, and reports whether it is such a read.
 func (s *Session) skipsCheck() bool {
 	w := s.w
-	over := w.check != 0 && w.flight.Pending() == 0 && w.flight.Draining() && !w.flight.Open()
-	if over && w.unchecked == 0 {
-		w.unchecked = s.class.db.Refreshes().Next()
-		s.needRefresh(w.unchecked)
+	over := w.judgement.Unchecked() && w.flight.Pending() == 0 && w.flight.Draining() && !w.flight.Open()
+	if over && !w.judgement.GaveUpCheck() {
+		w.judgement.SkipCheck(s.class.db.Copy)
 		s.class.db.Advance()
 	}
 	return over
@@ -132,21 +92,15 @@ func (s *Session) skipsCheck() bool {
 // leaveUnjudged is for a session that leaves its backend without waiting to know what its statements were.
 func (s *Session) leaveUnjudged() {
 	b := s.backend
-	if s.w.check == 0 {
+	if !s.w.judgement.Unchecked() {
 		return
 	}
-	if b.checks.left = b.checks.left || !b.checks.Answered(s.w.check); !s.vouched() {
+	if !s.w.judgement.Leave(s.class.db.Copy, &b.checks) {
 		b.reuse.LeftUnjudged()
 	}
 	for _, behind := range b.users[slices.Index(b.users, s)+1:] {
-		behind.w.behindLeaver = true
+		behind.w.judgement.LeaderLeft()
 	}
-}
-
-// mayLeadUnjudged reports whether another session may be sent behind the session's commit.
-func (s *Session) mayLeadUnjudged() bool {
-	checks, n := &s.backend.checks, s.w.check
-	return n == 0 || (checks.Answered(n) || checks.Fails(n)) && s.vouched()
 }
 
 // followsSuspect holds a read until those ahead of it have been judged, and runs it again if one of them never will be.
@@ -154,12 +108,15 @@ func (s *Session) followsSuspect() bool {
 	switch b := s.backend; {
 	case !s.w.plan.Read() || s.pin != 0:
 		return false
-	case s.w.behindLeaver && b.reuse.WasLeftUnjudged():
+	case s.w.judgement.BehindLeaver() && b.reuse.WasLeftUnjudged():
 		s.rerun()
-	case b.users[0] != s && b.users[0].w.check != 0:
+	case b.users[0] != s && b.users[0].w.judgement.Unchecked():
 		s.r.rejudging = append(s.r.rejudging, s.park(flow.ForReplies))
 	default:
 		return false
 	}
 	return true
 }
+
+// plansLate reports whether the attempt is a replica's read that may plan queries long after it has taken its snapshot.
+func (w *work) plansLate() bool { return w.replica && w.plan.CallsCode() && !w.cutShort }

@@ -23,7 +23,7 @@ var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
 func (s *Session) scrub() {
 	b := s.backend
 	b.seqOwner, b.seqUsed = nil, false
-	b.checks.left = false // or a read that fails, and so has no check, would run again for ever behind its own last attempt
+	b.checks.Cleared() // or a read that fails, and so has no check, would run again for ever behind its own last attempt
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
 		s.run(st, exchange.Prelude)

@@ -41,7 +41,7 @@ func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	for i := range stmts {
 		st := &stmts[i]
 		// Clearing takes the snapshot.
-		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.stale && !effects.IsBare(st) || s.mayDrawUnseen(st) {
+		if len(st.Sequences) > 0 || st.Flags&effects.ReadsSequence != 0 || s.w.judgement.Stale() && !effects.IsBare(st) || s.mayDrawUnseen(st) {
 			return !s.ownsSequences()
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/pacing"
@@ -67,7 +68,7 @@ type Session struct {
 	pin      session.Holdings // what ties it to its backend between transactions
 	doom     doom.Doom
 	unheard  *dialogue.Unheard
-	unjudged *unjudged
+	unjudged *judgement.Lost
 	hub      *hub      // set if it is the proxy's own, which listens for others
 	serves   *delegate // set if it is the proxy's own, which reads for another's block
 

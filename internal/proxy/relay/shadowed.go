@@ -21,7 +21,7 @@ func (s *Session) checkShadowed(stmts []effects.Statement) flow.Step {
 			return flow.RefuseWith(errTemporaryNamesake)
 		}
 		if st.Needs != 0 && (moved || w.delta.Touches(outline.IsPath)) {
-			if view := a.MayBeShadowed(w.text, s.told.Lexing); view != "" {
+			if view := a.MayBeShadowed(w.judgement.Text(), s.told.Lexing); view != "" {
 				return flow.RefuseWith(errMayBeShadowed(view))
 			}
 		}

@@ -15,7 +15,7 @@ func (w *work) stackable() bool { return w.plan.MayShare(w.replica) && w.shape.Q
 // attachAndStack gives a backend to a request, and if that is a short read to others that
 // are waiting anyway. They go out in one write and come back in few.
 func (r *Relay) attachAndStack(s *Session, b *Backend) {
-	b.checks.gathering = b.Line.Waiting() > 0
+	b.checks.Gather(b.Line.Waiting() > 0)
 	r.attach(s, b, placing.Alone)
 	for last := b.last(); last != nil && b.takesRead(last); last = b.last() {
 		next := r.sched.Behind(&b.Backend, pool.BehindReads)

@@ -49,9 +49,9 @@ func (s *Session) typesKeepSettings(st *session.Statement, stmts []effects.State
 	if text == nil || len(stmts) != 1 {
 		return true
 	}
-	written := s.w.text
+	written := s.w.judgement.Text()
 	q := s.analyze(text)
-	if s.w.text = written; q == nil {
+	if s.w.judgement.LookUp(written); q == nil {
 		return false
 	}
 	types, own := &q.Statements[0], &stmts[0]

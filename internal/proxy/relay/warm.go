@@ -28,7 +28,7 @@ func (s *Session) noteSample(q *effects.Query, st *session.Statement, values []b
 			st, values = &session.Statement{Text: s.w.Script.Text(), Types: []byte{0, 0}}, make([]byte, 6)
 		}
 		// The standby will have only the session's settings.
-		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.Analyzer().Builtin() || s.mayHaveOwnObjects() || s.w.stale || s.w.delta.Touches(outline.AffectsParsing) {
+		if !warm.Suits(&q.Statements[0], len(st.Text)+len(values)) || c.db.Analyzer().Builtin() || s.mayHaveOwnObjects() || s.w.judgement.Stale() || s.w.delta.Touches(outline.AffectsParsing) {
 			return nil
 		}
 		return warm.New(&q.Statements[0], st, values, s.eagerSettings().Only(outline.AffectsParsing), outline.Identity[:], c.db.Analyzer().Version())

@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/interruption"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/portals"
 	"holdfast/internal/proxy/relay/proof"
@@ -100,9 +101,9 @@ type attempt struct {
 	doubts   custom.Doubts
 	proof    proof.Read
 	quarantine
-	reads    blockread.Block
-	delegate *delegate // nil until a replica is first asked for one of those
-	judgement
+	reads     blockread.Block
+	delegate  *delegate // nil until a replica is first asked for one of those
+	judgement judgement.Attempt
 	steering
 	schema       catalog.Change
 	made         made

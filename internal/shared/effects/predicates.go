@@ -47,3 +47,18 @@ func OpensBlock(st *Statement) bool {
 
 // ConstantNeeds are met once for a whole transaction. A statement with another is lent afresh, and so runs by itself.
 const ConstantNeeds = OwnPID | PIDSetting | Notifies | Subscribes
+
+// ProvenReads reports whether each of the statements is a ProvenRead.
+func ProvenReads(stmts []Statement) bool {
+	return !slices.ContainsFunc(stmts, func(st Statement) bool { return !ProvenRead(&st) })
+}
+
+// RunsCode reports whether one of its statements does.
+func (q *Query) RunsCode() bool {
+	return slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.RunsCode })
+}
+
+// Declares reports whether one of its statements does.
+func (q *Query) Declares() bool {
+	return slices.ContainsFunc(q.Statements, func(st Statement) bool { return len(st.Declares) > 0 })
+}

@@ -6,7 +6,6 @@ type Errands uint16
 const (
 	OwesIsolation    Errands = 1 << iota
 	HeardSettings            // their hash, of its first write
-	PutOffCheck              // its client has been answered ahead of the schema check
 	LentSequences            // to the transaction
 	LentForSession           // ahead of it
 	OwesLastvalAlone         // it may have drawn on a sequence that has no name in its analysis
