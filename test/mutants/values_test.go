@@ -53,7 +53,7 @@ var valueRules = []mutation{
 	{"proxy/generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
 	{"proxy/generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
 	{"proxy/generated/plan.go", "p.mayConvert || p.bindsTime", "p.bindsTime", byFailover + "a_computed_now"},
-	{"proxy/relay/sequences.go", "text = w.values.Lent() + ", "text = ", byFailover + "currval"},
+	{"proxy/relay/currval/request.go", "text = r.Values.Lent() + ", "text = ", byFailover + "currval"},
 }
 
 func TestEachRuleForGeneratedValuesHasItsMutant(t *testing.T) { tryMutants(t, valueRules) }

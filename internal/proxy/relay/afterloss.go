@@ -53,7 +53,7 @@ func (s *Session) leftUnjudged() bool {
 	}
 	lost := w.judgement.Lost(s.told.Lexing, s.sight())
 	if db.Refreshes().Ended(lost.Refresh()) && lost.FirstUnanalysed(db.Copy) < 0 {
-		return lost.LeftState(s.noteSequences)
+		return lost.LeftState(s.drawing().Note)
 	}
 	lost.Detach()
 	s.unjudged = lost

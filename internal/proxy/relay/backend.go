@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/commit"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/exchange"
@@ -17,6 +18,7 @@ import (
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/memory"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
@@ -74,12 +76,9 @@ type Backend struct {
 	reported        session.Settings
 	reportedHash    uint64
 	snapshotDefault bool
-	statements      map[string]*prepared
-	uses            uint64
-	unnamed         *session.Statement
+	statements      prepared.Set
 	lastUser        *Session
-	seqOwner        *Session
-	seqUsed         bool
+	sequences       currval.Backend[*Session]
 	reuse           reuse.Backend
 	triggers        custom.Triggers
 	baseline        textwatch.Baseline
@@ -138,9 +137,9 @@ func (b *Backend) report(name, value string) {
 }
 
 func (b *Backend) forgetEverything() {
-	clear(b.statements)
+	b.statements.Clear()
 	b.forgetSettings()
-	b.seqUsed = b.seqOwner != nil
+	b.sequences.Discarded()
 }
 
 func (b *Backend) pause() {
@@ -457,11 +456,11 @@ func (b *Backend) forget(e *expect) {
 	}
 	switch e.reads {
 	case exchange.SequencesCleared:
-		if b.seqUsed = true; e.s != nil {
+		if b.sequences.NotCleared(); e.s != nil {
 			e.s.w.ownedSequences = false
 		}
-		if b.seqOwner == e.s || !slices.Contains(b.users, b.seqOwner) { // one that is behind it clears them again
-			b.seqOwner = nil
+		if b.sequences.Owner() == e.s || !slices.Contains(b.users, b.sequences.Owner()) { // one that is behind it clears them again
+			b.sequences.Disown()
 		}
 	case exchange.BlockOpened:
 		if e.s != nil {
@@ -478,18 +477,15 @@ func (b *Backend) forget(e *expect) {
 	case exchange.ReplicaPosition:
 		b.probes.Failed(e.oid, &b.class.probePause, b.r.now)
 	case exchange.StatementClosed:
-		b.mayStillHave(e.name)
+		b.statements.MayStillHave(e.name)
 	}
 	if e.st == nil {
 		return
 	}
-	if e.st == sqlSentinel && e.s != nil {
-		e.s.w.exposed = nil // the code behind it has not run either
+	if e.st == prepared.Sentinel && e.s != nil {
+		e.s.w.exposed.Forget() // the code behind it has not run either
 	}
-	if delete(b.statements, e.name); e.name == "" {
-		b.unnamed = nil
-	}
-	b.mayStillHave(e.name)
+	b.statements.NotParsed(e.name)
 }
 
 // orphan drops the replies that are owed to a session.

@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -55,7 +56,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 	if s.executes(st) != nil {
 		prepared = s.statements.Get([]byte(st.Name)).Query
 	}
-	w.tenure.Replayed(st, w.query, text, prepared, st.Unseen && !w.made.isPlain(st))
+	w.tenure.Replayed(st, w.query, text, prepared, st.Unseen && !w.made.IsPlain(st))
 	s.compareNames()
 	for name := range db.config.ChangedSince(w.basis.First().Settings) {
 		_, fromLogin := s.class.logins.Value(name) // to which RESET returns
@@ -70,7 +71,7 @@ func (s *Session) noteBasis(st *effects.Statement) {
 func (s *Session) compareNames() {
 	s.w.tenure.CompareNames(&s.w.basis, s.class.db.Analyzer(), func(schema string) bool {
 		path := s.class.db.orDefaultPath(s.searchPath())
-		return path == "" || s.leadsTo(path, schema)
+		return path == "" || sight.LeadsTo(&s.class.logins, &s.settings, path, schema)
 	})
 }
 

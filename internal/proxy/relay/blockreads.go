@@ -68,7 +68,7 @@ func (s *Session) singleRead() (read singleRead, is bool) {
 		read.query = s.quick(read.Text)
 		return read, s.w.portals.Unnamed().Statement == nil // which a Query would have to drop
 	case read.Text != nil:
-		s.noteParameterTypes(read.Types)
+		s.w.steering.NoteTypes(read.Types)
 		read.query = s.quick(read.Text)
 	case len(read.Name) > 0:
 		if st := s.statements.Get(read.Name); st != nil && !st.SQL && st.Shape != 0 && s.stillHolds(st) {

@@ -165,8 +165,8 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	can := s.customs().NoteUnnamed(st, bind, hidden)
 	text.watch.NoteRun(st, hidden || text.ran && st.Fetches)
 	text.unasked = text.unasked || can.Text || text.ran && st.Fetches
-	if s.w.exposed != nil && (st.Splices || st.Fetches || s.w.firesText(st)) {
-		s.backend.doubtStatements()
+	if s.w.exposed.Any() && (st.Splices || st.Fetches || s.w.firesText(st)) {
+		s.backend.statements.Doubt()
 	}
 	if can.First {
 		s.hiddenOn = s.backend

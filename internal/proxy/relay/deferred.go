@@ -36,7 +36,7 @@ func (s *Session) fireDeferred() {
 	}
 	s.watchStatements()
 	s.run(sqlFireDeferred, exchange.Closing)
-	s.backend.doubtStatements()
+	s.backend.statements.Doubt()
 }
 
 // mayLackNotices reports whether such triggers were left to a commit whose reply has not come.

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/portals"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -37,7 +38,7 @@ func (s *Session) parse(msg []byte) {
 		}
 		return
 	}
-	s.noteParameterTypes(body.Rest)
+	s.w.steering.NoteTypes(body.Rest)
 	q := s.analyze(text)
 	if q == nil {
 		return
@@ -70,7 +71,7 @@ func (s *Session) parse(msg []byte) {
 	if len(name) == 0 {
 		s.statements.Put("", nil) // a Parse that fails drops the old one too
 	}
-	s.prepare(st, exchange.Client)
+	s.backend.statements.Prepare((*preparing)(s), st, exchange.Client)
 	s.noteColumns(st)
 	s.statements.Put(string(name), st)
 	for queue, i := &s.backend.queue, s.backend.queue.Len()-1; queue.At(i).role != exchange.Client; i-- {
@@ -90,7 +91,7 @@ func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local b
 		s.refuse(e)
 		return
 	}
-	s.backend.unnamed = nil
+	s.backend.statements.LoseUnnamed()
 	s.send(draft.AppendParse(nil, ""), exchange.Support)
 	s.sendRefusal(e)
 }
@@ -224,7 +225,7 @@ func (s *Session) describeStatement(msg, name []byte) {
 		if e := s.send(s.r.scratch.Named(wire.Describe, 'S', alias), exchange.Client); st.Columns != nil {
 			e.wants(want{reads: exchange.FirstColumns, st: st, name: alias})
 		}
-		if len(name) == 0 && st.Shape == 0 && hasOwnResult(q) { // the client now counts on its types, wherever it is bound
+		if len(name) == 0 && st.Shape == 0 && prepared.HasOwnResult(q) { // the client now counts on its types, wherever it is bound
 			s.send(s.r.scratch.Named(wire.Describe, 'S', ""), exchange.Support).wants(want{reads: exchange.StatementShape, st: st})
 		}
 	}

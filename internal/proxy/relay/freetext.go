@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/textwatch"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/seed"
@@ -123,7 +124,7 @@ func (s *Session) mirrorNamedIn(texts [][]byte) {
 		words := bytes.FieldsFunc(text, func(r rune) bool { return r <= ' ' || r == ';' || r == '(' || r == '"' || r == '\'' || r == '$' })
 		for name := range s.statements.Named() {
 			if slices.ContainsFunc(words, func(word []byte) bool { return bytes.EqualFold(word, []byte(name)) }) {
-				s.mirror(name)
+				s.backend.statements.Mirror((*preparing)(s), name, s.statements.Get([]byte(name)))
 			}
 		}
 	}
@@ -133,10 +134,10 @@ func (s *Session) mirrorNamedIn(texts [][]byte) {
 // session's statements read back behind the text. The backend's must be doubted once that has been sent.
 func (s *Session) watchStatements(stmts ...effects.Statement) {
 	s.w.holdings.text.sendAhead(s, stmts, false)
-	if s.w.exposed == nil { // or an earlier DEALLOCATE ALL would be covered up
-		s.ensure(sqlSentinel, exchange.Support)
+	if !s.w.exposed.Any() { // or an earlier DEALLOCATE ALL would be covered up
+		s.backend.statements.Ensure((*preparing)(s), prepared.Sentinel, exchange.Support)
 	}
-	s.w.exposed = s.namedStatements()
+	s.w.exposed.Take(&s.statements)
 }
 
 func (s *Session) askWhatTextHolds() {
@@ -153,8 +154,8 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	if role == exchange.Epilogue {
 		b.reuse.GotHoldings(*row)
 	}
-	found, listens, prepared := leftover.In(row), isTrue(row.Value()), parseStatements(row.Value())
-	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements[name] != nil || frontend.Reserved([]byte(name)) })
+	found, listens, prepared := leftover.In(row), isTrue(row.Value()), prepared.ParseList(row.Value())
+	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements.Has(name) || frontend.Reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
 		b.reuse.FoundTemporary()
 	}

@@ -27,7 +27,7 @@ func (r *Relay) Snapshot() oversight.Snapshot {
 	snap.Pools = r.describePools()
 	for _, b := range r.backends {
 		snap.Backends = append(snap.Backends, oversight.BackendInfo{
-			Backend: b.id, User: b.class.User, State: oversight.StateName(b.State), For: r.now - b.Since, Sessions: len(b.users), Statements: len(b.statements),
+			Backend: b.id, User: b.class.User, State: oversight.StateName(b.State), For: r.now - b.Since, Sessions: len(b.users), Statements: b.statements.Len(),
 		})
 	}
 	for key, n := range r.forecast.Counts() {

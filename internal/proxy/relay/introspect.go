@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/shared/control"
@@ -18,7 +19,7 @@ import (
 // introspection is what an attempt keeps so that a session which looks at itself sees what the proxy has for it, and not what its backend happens to have.
 type introspection struct {
 	counters tally.Gathered
-	exposed  []namedStatement // the session's, when code that may change them was sent; nil once they have been read back
+	exposed  prepared.Exposed // the session's, when code that may change them was sent; nil once they have been read back
 
 	lastQuery []byte // the start of it, in a transaction that is still open
 }
@@ -69,10 +70,10 @@ func (s *Session) lendIntrospection(needs, hidden effects.Needs, flags effects.F
 		}
 	}
 	if flags&effects.Opaque != 0 || hidden&effects.Statements != 0 {
-		s.exposeStatements(hidden&effects.Statements != 0, flags&effects.Opaque != 0)
+		s.backend.statements.Expose((*preparing)(s), &s.statements, &s.w.exposed, hidden&effects.Statements != 0, flags&effects.Opaque != 0)
 	}
 	if needs&effects.Statements != 0 {
-		lend(probe.StatementsSetting, s.describeStatements())
+		lend(probe.StatementsSetting, s.backend.statements.Rows(&s.statements))
 	}
 	if needs&effects.Channels != 0 {
 		lend(probe.ChannelsSetting, s.listening.Describe())
@@ -100,7 +101,7 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	if !w.inBlock() && w.Script.Active() {
 		return // the epilogue is next
 	}
-	if s.relistStatements(exchange.Support); !w.holdings.text.watch.Idle() && w.holdings.text.watch.Ask(s.customs(), exchange.Support, false) || w.exposed != nil {
+	if s.relistStatements(exchange.Support); !w.holdings.text.watch.Idle() && w.holdings.text.watch.Ask(s.customs(), exchange.Support, false) || w.exposed.Any() {
 		s.caughtUp()
 	}
 }

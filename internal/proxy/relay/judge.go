@@ -30,7 +30,7 @@ func (s *Session) analyze(text []byte) *effects.Query {
 	if !s.w.staysPut(text) {
 		text = bytes.Clone(text)
 	}
-	s.r.world.Analyze(s.analyzer(), text, lexing, func(q *effects.Query) {
+	s.r.world.Analyze(s.class.db.Analyzer().Along(s.sight()), text, lexing, func(q *effects.Query) {
 		switch {
 		case !waiting.valid():
 		case q == nil:
@@ -267,8 +267,8 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 	s.noteSteering(stmts, nil, false)
 	s.noteRan(stmts, nil)
 	s.noteLateLocks(stmts)
-	if b := s.backend; s.needsSequences(stmts) && b.seqUsed {
-		b.seqOwner = nil // its values are now those of two sessions
+	if b := s.backend; s.needsSequences(stmts) && b.sequences.Used() {
+		b.sequences.Disown() // its values are now those of two sessions
 		for _, oid := range w.delta.Advanced {
 			s.sequences.Set(oid, session.Lost)
 		}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"holdfast/internal/proxy/relay/altersystem"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/listen"
@@ -37,7 +38,7 @@ func (s *Session) met() effects.Needs {
 
 // rewrite returns the text with stand-ins, or nil if it needs none.
 func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewritten {
-	if !readsSequence(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
+	if !currval.Reads(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
 		return nil
 	}
 	met := s.met() | effects.ComputedNames
@@ -68,13 +69,17 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		}
 		s.w.alters.Sent(s.backend.id.Epoch)
 	}
-	if len(s.sequences) > 0 && !s.holdsTrapped(stmts) || needs|hidden != 0 && !s.lendPIDs(stmts, bind, needs, hidden, flags) {
+	if len(s.sequences) > 0 && !s.drawing().Untrapped(stmts) {
+		s.refuse(currval.ErrTrapped)
+		return false
+	}
+	if needs|hidden != 0 && !s.lendPIDs(stmts, bind, needs, hidden, flags) {
 		return false
 	}
 	// Those wait until all that was sent is answered, so a step that runs again must not have sent this.
 	s.readyForText(stmts, bind)
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
-		s.exposeStatements(false, false) // it may name one of another session's
+		s.backend.statements.Expose((*preparing)(s), &s.statements, &s.w.exposed, false, false) // it may name one of another session's
 	}
 	if (bind == nil || len(bind) > 0) && s.class.db.OwesProof(stmts) && !s.provesAhead(stmts) {
 		s.proveProxy(exchange.Support)
@@ -88,7 +93,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	s.barPrepare(stmts)
 	s.namePreparer(stmts)
 	if s.lendSequences(stmts); len(stmts) == 1 && stmts[0].Kind == effects.Plain {
-		s.noteBoundDraws(&stmts[0], bind)
+		s.drawing().NoteBound(&stmts[0], bind)
 	}
 	return true
 }

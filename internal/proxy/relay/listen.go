@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/listen"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -202,7 +203,7 @@ func (h *hub) fail() {
 
 // gotChannels takes the row that Mirror.Clear asks for.
 func (s *Session) gotChannels(list []byte) {
-	if w := s.w; !s.listening.GotMirrored(&w.holdings.text.mirror, &w.delta, parseStatements(list), w.commit.Failed() && w.commit.ByItself()) {
+	if w := s.w; !s.listening.GotMirrored(&w.holdings.text.mirror, &w.delta, prepared.ParseList(list), w.commit.Failed() && w.commit.ByItself()) {
 		s.missNotifications()
 	}
 }

@@ -5,8 +5,8 @@ import (
 
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -36,7 +36,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.flags&effects.Schema != 0 || st.Validates {
 			s.backend.reuse.MakePrivate() // the catalog does not show what it may have left there
 		}
-		if s.backend.reuse.NoteSoil(s.needing(), st, s.w.made.anything); s.unseen(st) && (s.pin != 0 || !w.made.isPlain(st)) {
+		if s.backend.reuse.NoteSoil(s.needing(), st, s.w.made.Anything()); s.unseen(st) && (s.pin != 0 || !w.made.IsPlain(st)) {
 			flags |= s.class.db.Analyzer().WithinReach()
 		}
 		if st.Splices {
@@ -45,14 +45,13 @@ func (s *Session) note(stmts []effects.Statement) {
 		if st.MayCommit && flags&effects.Opaque != 0 {
 			w.judgement.RanUnknownProcedure()
 		}
-		s.noteSequences(st)
+		s.drawing().Note(st)
 		w.holdings.note(st, s.escapesAnalysis(st))
-		if w.made.add(st); flags&effects.Writes != 0 {
+		if w.made.Add(st, flags); flags&effects.Writes != 0 {
 			w.tenure.MayHaveXID()
 		}
-		w.made.anything = w.made.anything || flags&effects.Defines == effects.Defines
 		if w.mayHaveDone(flags); flags&effects.Opaque != 0 {
-			s.backend.doubtStatements()
+			s.backend.statements.Doubt()
 		}
 		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
 		if flags&effects.OwnTransaction != 0 && !w.inBlock() || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
@@ -71,10 +70,8 @@ func (s *Session) note(stmts []effects.Statement) {
 }
 
 // unseen reports whether a statement may use objects that its analysis knows nothing of.
-// After DDL, and beside temporary objects, any name may mean one.
 func (s *Session) unseen(st *effects.Statement) bool {
-	redefined := s.w.flags&effects.Schema != 0 || s.w.made.anything || s.pin&session.TemporaryObjects != 0
-	return st.Unseen || redefined && (effects.TakesSnapshot(st) || st.Flags&effects.Writes != 0)
+	return sight.Unseen(st, s.w.made.Redefined(s.w.flags, s.pin))
 }
 
 // noteRun adds what statements that are being executed do to the session. A portal
@@ -105,7 +102,7 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		s.needCheck(st)
 		s.noteDraws(st)
 		w.noteSchemaAsked(st)
-		if !w.made.takesPlainly(st) {
+		if !w.made.TakesPlainly(st) {
 			s.noteDependency(st)
 		}
 		if st.SetsAny {

@@ -98,7 +98,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 		s.closeBlock(sqlCommit)
 	}
 	if watched {
-		s.backend.doubtStatements()
+		s.backend.statements.Doubt()
 	}
 	s.send(syncMessage, exchange.Closing).readAs(exchange.TransactionOver)
 	s.sendEpilogue()

@@ -20,11 +20,8 @@ func (s *Session) noteParameters() {
 	default:
 		w.params = b.parameters()
 	}
-	for _, st := range w.toRevise {
-		st.Parsed = s.reported()
-	}
+	w.toRevise.Revise(s.reported())
 	w.sets.Reported()
-	w.toRevise = nil
 }
 
 // fixParameters comes ahead of a report. A session that has had all its replies may still be on

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -16,7 +15,7 @@ func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
 func (w *work) onlyPrepared() bool {
-	return w.started && w.flight.Open() && w.flight.Pending() == 0 && !w.inBlock() && !w.executed && !w.flight.Implicit() && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.own.Has(exchange.LentForSession)
+	return w.started && w.flight.Open() && w.flight.Pending() == 0 && !w.inBlock() && !w.executed && !w.flight.Implicit() && w.delta.Len() == 0 && len(w.delta.Advanced) == 0 && !w.currvals.LentForSession()
 }
 
 // leaveAfterPreparing frees the backend of a client that has had those replies by a Flush, and sends nothing more.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
@@ -33,7 +34,7 @@ func (s *Session) ask(req pool.Request) {
 	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != reuse.Replace {
 		req.Backend = &b.Backend // see unmade.go
 	}
-	if b := s.seqHome; b != nil && b.seqOwner == s && w.first != nil && readsSequence(w.first.Statements) {
+	if b := s.seqHome; b != nil && b.sequences.Owner() == s && w.first != nil && currval.Reads(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
 	}
 	if req.Backend == nil && reuse.BeginsTempSchema(w.first) {
@@ -65,7 +66,7 @@ func (s *Session) ask(req pool.Request) {
 type asker Session
 
 func (a *asker) Warm(pb *pool.Backend) bool {
-	return a.w.alias == "" || backendOf(pb).statements[a.w.alias] != nil
+	return a.w.alias == "" || backendOf(pb).statements.Has(a.w.alias)
 }
 
 func (a *asker) IsTable(name string) bool { return a.class.db.Analyzer().IsRelation(name) }

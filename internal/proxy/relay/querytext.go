@@ -82,7 +82,7 @@ func (w *work) hidesCommitText(st *effects.Statement) bool {
 // the block's snapshot. The server accepts the same level again after that. If it returns false, the session is parked or the request has failed.
 func (s *Session) choosesIsolationAhead(st *effects.Statement) bool {
 	w, c := s.w, &s.w.Script
-	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.HasBlock() || w.Amended() || w.Status() == wire.Failed || !startsWith(c.Query(), "set") {
+	if !st.ShowsText || st.Isolation == effects.DefaultIsolation || !w.HasBlock() || w.Amended() || w.Status() == wire.Failed || !effects.StartsWith(c.Query(), "set") {
 		return true
 	}
 	if !s.enter(c.Query(), nil, nil) {

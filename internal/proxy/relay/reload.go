@@ -29,8 +29,8 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 // gotLoadTime takes the answer.
 func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
 	b, r := s.backend, &s.class.db.reloads
-	if p := b.statements[st.Alias]; r.Hear(b.id.Node, value, st.Made) && p != nil && !st.Beside {
-		p.period = r.Period() // that Parse has just made it
+	if r.Hear(b.id.Node, value, st.Made) && b.statements.Has(st.Alias) && !st.Beside {
+		b.statements.ParsedIn(st.Alias, r.Period()) // that Parse has just made it
 	}
 }
 

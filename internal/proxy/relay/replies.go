@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -16,7 +18,7 @@ import (
 // notice or a ReadyForQuery.
 func (s *Session) reply(e *expect, msg []byte) {
 	if e.reads == exchange.FirstColumns {
-		msg = asFirstDescribed(e.st, msg)
+		msg = prepared.AsFirstDescribed(e.st, msg)
 	}
 	if e.role != exchange.Client {
 		s.read(e, msg)
@@ -102,10 +104,10 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.SettingSource:
 		s.carrying().GotSource(e.name, e.role, &row)
 	case exchange.SequenceValue:
-		s.gotSequence(e.oid, row.Value())
+		s.drawing().Got(e.oid, row.Value(), s.w.ownedSequences || s.ownsSequences())
 	case exchange.SequenceAndLastval:
-		s.gotSequence(e.oid, row.Value())
-		s.gotSequence(session.Lastval, row.Value())
+		s.drawing().Got(e.oid, row.Value(), s.w.ownedSequences || s.ownsSequences())
+		s.drawing().Got(session.Lastval, row.Value(), s.w.ownedSequences || s.ownsSequences())
 	case exchange.MarkerWritten:
 		w.commit.Logged = true
 	case exchange.TransactionFacts:
@@ -119,9 +121,9 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.SignalRights:
 		w.targets.GotRights(&row)
 	case exchange.ParseSettings:
-		gotParseSettings(e.st, &row)
+		prepared.GotQuiet(e.st, &row)
 	case exchange.StatementList:
-		s.gotStatements(row.Value())
+		s.backend.statements.GotList((*preparing)(s), row.Value(), &s.w.exposed, &s.statements, s.reported())
 	case exchange.CountersReset:
 		s.r.resetStandbys(s.class.Database, &row)
 	case exchange.TimeLimited:
@@ -191,10 +193,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	case e.role == exchange.Optional:
 		if e.reads == exchange.SequenceValue || e.reads == exchange.SequenceAndLastval {
-			s.missedSequence(e.oid, code)
+			s.drawing().Missed(e.oid, code)
 		}
 		if e.reads == exchange.SequenceAndLastval {
-			s.missedSequence(session.Lastval, code)
+			s.drawing().Missed(session.Lastval, code)
 		}
 		return
 	case w.erred:
@@ -275,10 +277,10 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case string(code) == failure.CodeFailedBlock:
 		// It names the server's routine, which depends on what the backend has prepared.
 		msg = failure.FailedBlock.Append(nil)
-	case w.flags&effects.ReadsSequence != 0 && quotesLost(msg):
-		msg = s.report(s.request.Word(errSequenceLost)).Append(nil)
+	case w.flags&effects.ReadsSequence != 0 && currval.QuotesLost(msg):
+		msg = s.report(s.request.Word(currval.ErrLost)).Append(nil)
 	case e.sent == wire.Bind && string(code) == failure.CodeProtocol:
-		msg = s.withOwnName(msg, e.name)
+		msg = prepared.WithOwnName(&s.statements, msg, e.name)
 	case blame.Placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
 		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {
 			msg = blame.InClientsText(msg, rewritten, 0)

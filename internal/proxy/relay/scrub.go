@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"strings"
-
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/reuse"
@@ -22,7 +20,7 @@ var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
 // scrub opens a prelude with what DISCARD ALL does. Statements stay unless code may have changed them, and package reuse sees to plans.
 func (s *Session) scrub() {
 	b := s.backend
-	b.seqOwner, b.seqUsed = nil, false
+	b.sequences.Clear()
 	b.checks.Cleared() // or a read that fails, and so has no check, would run again for ever behind its own last attempt
 	s.r.counters.Scrubs++
 	for _, st := range sqlScrub {
@@ -30,7 +28,7 @@ func (s *Session) scrub() {
 	}
 	if b.reuse.Scrub(s.class.db.Analyzer()) {
 		s.run(sqlDeallocateAll, exchange.Prelude)
-		clear(b.statements)
+		b.statements.Clear()
 	}
 }
 
@@ -64,7 +62,7 @@ func (s *Session) idleApart(l *pool.Line) (latest *pool.Backend) {
 
 // noteSchemaAsked has the epilogue look for a temporary schema that current_schema() may make under a path which ends with the transaction.
 func (w *work) noteSchemaAsked(st *effects.Statement) {
-	if st.Traits&effects.AsksSchema != 0 && !w.replica && (st.Traits&effects.HasTemporaryPath != 0 || w.anywhere || strings.Contains(strings.ToLower(w.spelt), "pg_temp")) {
+	if st.Traits&effects.AsksSchema != 0 && !w.replica && (st.Traits&effects.HasTemporaryPath != 0 || w.steering.MayNameTemporary()) {
 		w.mayHaveDone(effects.Holds)
 	}
 }

@@ -109,7 +109,7 @@ func (s *Session) expect(kind byte, role exchange.Role) *expect {
 		undo: int32(s.statements.Mark()), changes: int32(w.delta.Len()),
 	}
 	if w.flight.Sent(kind, role); kind == wire.Query {
-		b.unnamed = nil
+		b.statements.LoseUnnamed()
 	}
 	return e
 }
@@ -119,7 +119,7 @@ func (b *Backend) sendAlone(messages []byte, e expect) {
 	b.link.Write(messages)
 	for msg := range wire.Messages(messages) {
 		if e.sent = msg[0]; e.sent == wire.Query {
-			b.unnamed = nil
+			b.statements.LoseUnnamed()
 		}
 		*b.queue.Push() = e
 	}
@@ -159,7 +159,7 @@ func (s *Session) run(st *session.Statement, role exchange.Role, args ...[]byte)
 		schemas = s.eager.Schemas
 	}
 	st = s.r.own.UnderPath(st, schemas)
-	s.ensure(st, role)
+	s.backend.statements.Ensure((*preparing)(s), st, role)
 	portal := exchange.OwnPortal
 	if role == exchange.Prelude && s.w.sets.Borrower() == nil {
 		portal = "" // the client has none yet, and this one needs no Close

@@ -2,11 +2,17 @@ package relay
 
 import (
 	"fmt"
+	"math"
+	"reflect"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/prepared"
+	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
 
@@ -42,13 +48,13 @@ func TestAClientsParseCostsNeitherAPlanNorThePrimaryAnything(t *testing.T) {
 	first, second := w.newClient(), w.newClient()
 	alias := first.prepare(readCount)
 	b := w.relay.backends[len(w.relay.backends)-1]
-	warm := b.statements[alias]
+	warm := copyOf(b, alias)
 	second.prepare(readCount)
 	w.want("the backend is a replica's, and has the statement", b.replica && warm != nil, true)
-	w.want("it has the second client's beside it", b.unnamed, second.s.statements.Get([]byte("s")))
-	w.want("the statement that it had", b.statements[alias], warm)
+	w.want("it has the second client's beside it", b.statements.Unnamed(), second.s.statements.Get([]byte("s")))
+	w.want("the statement that it had", copyOf(b, alias), warm)
 	for _, other := range w.relay.backends {
-		w.want("the primary has either", !other.replica && (other.unnamed != nil || other.statements[alias] != nil), false)
+		w.want("the primary has either", !other.replica && (other.statements.Unnamed() != nil || other.statements.Has(alias)), false)
 	}
 }
 
@@ -58,9 +64,9 @@ func TestACopyStandsOnlyForStatementsWhoseChangesItsServerHad(t *testing.T) {
 	alias, db := first.prepare(readCount), first.s.class.db
 	b := w.relay.backends[len(w.relay.backends)-1]
 	replaced := func() bool {
-		had := b.statements[alias]
+		had := copyOf(b, alias)
 		w.newClient().prepare(readCount)
-		return b.statements[alias] != had
+		return copyOf(b, alias) != had
 	}
 	var silent route.Frontier // its ticket is one that no answer covers yet
 	for range 1 << 16 {
@@ -99,9 +105,9 @@ func TestACopyIsReplacedOnlyForSettingsThatItsPlanMayHold(t *testing.T) {
 		b := w.relay.backends[len(w.relay.backends)-1]
 		replaces := func() bool {
 			const mark = 1 << 40
-			b.statements[alias].since = mark
+			partOfCopy(b, alias, "since").SetUint(mark)
 			second.call()
-			return b.statements[alias].since != mark
+			return partOfCopy(b, alias, "since").Uint() != mark
 		}
 		second.s.settings.Set(setting, "1000")
 		second.s.eager.Outdate()
@@ -121,15 +127,36 @@ func TestNoReadCountsOnAParseThatMayBeSkipped(t *testing.T) {
 		c.s.settings.Set("work_mem", "1000")
 		c.s.eager.Outdate()
 	}
-	had := b.statements[alias].planning
+	had := partOfCopy(b, alias, "planning").Interface()
 	first.s.Receive(encode(&pgproto3.Parse{Query: readCount}, &pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
 	for range 1000 {
-		if b.statements[alias].planning == had {
+		if partOfCopy(b, alias, "planning").Interface() == had {
 			w.turn(0.1)
 		}
 	}
-	p, st := b.statements[alias], second.s.statements.Get([]byte("s"))
-	w.want("it serves another before the server has parsed it", p.serves(st, p.planning), false)
+	planning, st := partOfCopy(b, alias, "planning").Interface().(prepared.Planning), second.s.statements.Get([]byte("s"))
+	w.want("the alias of the other's", st.Alias, alias)
+	w.want("it serves another before the server has parsed it", b.statements.Serves(st, planning), false)
 	w.want("the answer", first.answer(), "")
-	w.want("it does afterwards", p.serves(st, p.planning), true)
+	w.want("it does afterwards", b.statements.Serves(st, planning), true)
 }
+
+// copyOf returns a pointer to what a backend has under an alias, or nil.
+func copyOf(b *Backend, alias string) any {
+	if !b.statements.Has(alias) {
+		return nil
+	}
+	return opened(reflect.ValueOf(&b.statements).Elem().FieldByName("byName")).MapIndex(reflect.ValueOf(alias)).Interface()
+}
+
+func partOfCopy(b *Backend, alias, field string) reflect.Value {
+	return opened(reflect.ValueOf(copyOf(b, alias)).Elem().FieldByName(field))
+}
+
+// unsent is a prepared.Link on which nothing is sent.
+type unsent struct{ prepared.Link }
+
+func (unsent) Parse(string, *session.Statement, exchange.Role) {}
+func (unsent) Close(string, exchange.Role)                     {}
+func (unsent) Stamp() (uint64, *reloads.Period, int64)         { return 0, nil, 0 }
+func (unsent) Limit() int                                      { return math.MaxInt }

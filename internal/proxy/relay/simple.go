@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/replayqueue"
@@ -76,7 +77,7 @@ func (s *Session) runPiece() {
 	c := &w.Script
 	newRole := false
 	stmts, end := c.NextPiece(func(piece, rest []effects.Statement) bool {
-		draws, latest := script.Draws{Advanced: w.delta.Advanced, Unseen: s.mayDrawUnseen, Read: readsSequence}, &piece[len(piece)-1]
+		draws, latest := script.Draws{Advanced: w.delta.Advanced, Unseen: func(st *effects.Statement) bool { return s.drawing().MayDrawUnseen(st) }, Read: currval.Reads}, &piece[len(piece)-1]
 		newRole = newRole || reuse.SetsRole(*latest) // see checkSchemaRights
 		return s.alone(latest) || s.alone(&rest[0]) || len(s.sequences) > 0 && draws.AwaitsOutcome(piece, rest) || newRole && rest[0].TypeSchemas != nil
 	})

@@ -37,8 +37,8 @@ func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
 			if st := c.s.statements.Get([]byte("s")); i%3 == 2 {
 				st.Checked--
 				for _, b := range w.relay.backends {
-					if p := b.statements[st.Alias]; p != nil {
-						p.doubted = true
+					if b.statements.Has(st.Alias) {
+						partOfCopy(b, st.Alias, "doubted").SetBool(true)
 					}
 				}
 			}

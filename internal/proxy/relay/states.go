@@ -75,7 +75,9 @@ func (b *Backend) retire() {
 	b.parting = fence.HangUp(b.r.now, b.mayHoldLocks())
 	b.enter(pool.Closing)
 	b.r.reserve(&b.reserved, 0)
-	b.queue, b.seqOwner, b.statements = ring.Queue[expect]{}, nil, map[string]*prepared{}
+	b.queue = ring.Queue[expect]{}
+	b.sequences.Disown()
+	b.statements.Drop()
 	switch {
 	case b.life.Awaited():
 		b.resume()
@@ -113,8 +115,8 @@ func (r *Relay) dial(n *pool.Node) {
 	}
 	b := &Backend{
 		r: r, class: c, addr: node.SQLAddr, replica: n.Name != r.view.Primary, status: wire.Idle,
-		id:         control.Backend{Node: n.Name, Epoch: r.view.Epoch, Database: c.Database},
-		statements: map[string]*prepared{}, login: login,
+		id:    control.Backend{Node: n.Name, Epoch: r.view.Epoch, Database: c.Database},
+		login: login,
 	}
 	b.Owner, r.backends = b, append(r.backends, b)
 	r.sched.Add(&b.Backend, n, r.now)

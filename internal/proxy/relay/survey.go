@@ -30,7 +30,7 @@ func (a *asker) Quick(q *effects.Query) bool { return a.class.Shape(q.ShapeID).Q
 
 func (a *asker) Parsed(text, types []byte) *effects.Query {
 	s := (*Session)(a)
-	s.noteParameterTypes(types)
+	s.w.steering.NoteTypes(types)
 	return s.analyze(text)
 }
 

@@ -5,11 +5,13 @@ import (
 	"strings"
 
 	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/samevalues"
+	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -22,13 +24,10 @@ import (
 // keptStatement is the name under which such a text is prepared.
 const keptStatement = session.ReservedPrefix + "kept"
 
-// defaultPath is PostgreSQL's own search_path. The server's is known only by its hashtextextended.
-const defaultPath, defaultPathHash = `"$user", public`, 7463518782477527009
-
 // orDefaultPath takes a session's search path, which is empty if it goes by the server's.
 func (db *database) orDefaultPath(path string) string {
-	if path == "" && db.config.Values()["search_path"] == defaultPathHash {
-		return defaultPath
+	if path == "" && db.config.Values()["search_path"] == sight.DefaultPathHash {
+		return sight.DefaultPath
 	}
 	return path
 }
@@ -131,7 +130,7 @@ func (s *Session) prepareKept(text []byte, st *session.Statement, stmts []effect
 		text = rewritten.Text
 	}
 	kept := *st
-	if kept.Text = text; slices.Contains(s.w.toRevise, st) {
+	if kept.Text = text; s.w.toRevise.Has(st) {
 		kept.Parsed = nil // the settings of its Parse are still those of the backend
 	}
 	s.sendClose('S', keptStatement, exchange.Support)
@@ -155,7 +154,7 @@ func (s *Session) noteValues(e *expect, p []byte, isRow bool) {
 // withCurrvals returns the text to send for inserts whose backend lacks the currval that a column's default asks for, or nil.
 func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, lexing effects.Lexing) []byte {
 	w := s.w
-	if len(s.sequences) == 0 || !readsSequence(stmts) || w.values.Keeps() || effects.ShowsText(stmts) || w.query == nil {
+	if len(s.sequences) == 0 || !currval.Reads(stmts) || w.values.Keeps() || effects.ShowsText(stmts) || w.query == nil {
 		return nil
 	}
 	lacked := func(oid uint32) bool {

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/dialogue"
@@ -19,10 +20,12 @@ import (
 	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/portals"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/replayqueue"
 	"holdfast/internal/proxy/relay/seal"
 	"holdfast/internal/proxy/relay/settings"
+	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -101,12 +104,13 @@ type attempt struct {
 	doubts   custom.Doubts
 	proof    proof.Read
 	quarantine
-	reads     blockread.Block
-	delegate  *delegate // nil until a replica is first asked for one of those
-	judgement judgement.Attempt
-	steering
+	reads        blockread.Block
+	delegate     *delegate // nil until a replica is first asked for one of those
+	judgement    judgement.Attempt
+	steering     sight.Steering
+	currvals     currval.Attempt
 	schema       catalog.Change
-	made         made
+	made         sight.Made
 	displacement placing.Displacement
 	tenure       tenure.Tenure
 	resting      forecast.Resting
@@ -132,7 +136,7 @@ type attempt struct {
 	snapshot      bool // it is repeatable read or serializable
 	sets          settings.Attempt
 	delta         session.Delta
-	toRevise      []*session.Statement // parsed since then
+	toRevise      prepared.Unrevised // parsed since then
 
 	ending
 	marks

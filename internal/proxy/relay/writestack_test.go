@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
@@ -42,7 +43,7 @@ func TestOnlyALoneWriteIsFollowedBeforeItsAnswer(t *testing.T) {
 			w.want("the answer", follower.query(insert), "")
 		}
 		for _, st := range []*session.Statement{sqlLimitTime, sqlLiftLimit} {
-			w.servers[0].backend.statements[st.Alias] = &prepared{}
+			w.servers[0].backend.statements.Prepare(unsent{}, st, exchange.Support)
 			w.servers[0].statements[st.Alias] = string(st.Text)
 		}
 		leader.s.Receive(test.request)

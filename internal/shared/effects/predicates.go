@@ -1,6 +1,9 @@
 package effects
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // TakesSnapshot reports whether it is surely too late for SET TRANSACTION after a statement.
 func TakesSnapshot(st *Statement) bool {
@@ -61,4 +64,9 @@ func (q *Query) RunsCode() bool {
 // Declares reports whether one of its statements does.
 func (q *Query) Declares() bool {
 	return slices.ContainsFunc(q.Statements, func(st Statement) bool { return len(st.Declares) > 0 })
+}
+
+// StartsWith reports whether a text begins with a word, in any case.
+func StartsWith(q *Query, word string) bool {
+	return strings.EqualFold(q.Shape[:min(len(q.Shape), len(word))], word)
 }

@@ -4,11 +4,8 @@ package exchange
 type Errands uint16
 
 const (
-	OwesIsolation    Errands = 1 << iota
-	HeardSettings            // their hash, of its first write
-	LentSequences            // to the transaction
-	LentForSession           // ahead of it
-	OwesLastvalAlone         // it may have drawn on a sequence that has no name in its analysis
+	OwesIsolation Errands = 1 << iota
+	HeardSettings         // their hash, of its first write
 )
 
 // Has reports whether it has any of some.

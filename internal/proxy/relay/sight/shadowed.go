@@ -1,8 +1,8 @@
-package relay
+package sight
 
 import (
 	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -12,22 +12,32 @@ import (
 // The proxy replaces pg_locks and its like in a client's text, unless the session's search path leads to a user's relation of that
 // name. It cannot tell that of a temporary relation, or of a path that is yet to be read back.
 
-// checkShadowed refuses statements that would make a name mean either.
-func (s *Session) checkShadowed(stmts []effects.Statement) flow.Step {
-	w, a, moved := s.w, s.class.db.Analyzer(), false
+// MayShadow reports whether Shadows could find anything in the statements.
+func MayShadow(stmts []effects.Statement) bool {
+	for i := range stmts {
+		if stmts[i].Traits&effects.MakesSystemName != 0 || stmts[i].Needs != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Shadows returns the error for statements, of that text, that would make a name mean either.
+func Shadows(t *outline.Txn, logins *login.Class, stmts []effects.Statement, text []byte, lexing effects.Lexing) *wire.Error {
+	moved := false
 	for i := range stmts {
 		st := &stmts[i]
-		if st.Traits&effects.MakesSystemName != 0 && ((st.Flags|w.flags)&effects.Acquires != 0 || s.pin&session.TemporaryObjects != 0 || s.leadsTo(s.searchPath(), "pg_temp")) {
-			return flow.RefuseWith(errTemporaryNamesake)
+		if st.Traits&effects.MakesSystemName != 0 && ((st.Flags|t.Flags)&effects.Acquires != 0 || t.Pin&session.TemporaryObjects != 0 || LeadsTo(logins, t.Settings, t.Standing("search_path"), "pg_temp")) {
+			return errTemporaryNamesake
 		}
-		if st.Needs != 0 && (moved || w.delta.Touches(outline.IsPath)) {
-			if view := a.MayBeShadowed(w.judgement.Text(), s.told.Lexing); view != "" {
-				return flow.RefuseWith(errMayBeShadowed(view))
+		if st.Needs != 0 && (moved || t.Delta.Touches(outline.IsPath)) {
+			if view := t.Analyzer.MayBeShadowed(text, lexing); view != "" {
+				return errMayBeShadowed(view)
 			}
 		}
-		moved = moved || setsPath(st)
+		moved = moved || SetsPath(st)
 	}
-	return flow.Step{}
+	return nil
 }
 
 var errTemporaryNamesake = failure.Explained(failure.New(failure.CodeUnsupported, "a relation that may be temporary cannot have the name of this system view"),
