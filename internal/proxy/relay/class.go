@@ -1,6 +1,9 @@
 package relay
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -140,4 +143,23 @@ func (r *Relay) rejoin(l *Login, outdated *effects.Analyzer) (c *class) {
 		c.db.StandIn(outdated)
 	}
 	return c
+}
+
+// joinWithStartup moves the session to the class whose backends also log in with its values for these settings.
+func (s *Session) joinWithStartup(names []string) {
+	r, old := s.r, s.class
+	packet := s.startup.Only(func(name string) bool { return old.logins.Startup().Has(name) || slices.Contains(names, name) })
+	who := old.Identity
+	who.Profile += fmt.Sprintf(" %q", maps.Collect(packet.All()))
+	c := r.classes[classKey{who.User, who.Database, who.Profile}]
+	if c == nil {
+		c = r.newClass(who)
+		// Another process, which is handed only the Profile, must put the session back with the others.
+		c.logins.Branch(&old.logins, packet, r.frontier.Ticket())
+		c.Profile, c.snapshotDefault = old.Profile, old.snapshotDefault
+	}
+	c.Credentials = old.Credentials
+	c.sessions++
+	old.leave(r.now)
+	s.class = c
 }
