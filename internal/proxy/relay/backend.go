@@ -473,7 +473,7 @@ func (b *Backend) forget(e *expect) {
 	case exchange.ModuleLoaded:
 		b.reuse.LoadFailed()
 	case exchange.PortalClosed:
-		b.portalLeft = true
+		b.skippedOwnClose()
 	case exchange.ReplicaPosition:
 		b.probes.Failed(e.oid, &b.class.probePause, b.r.now)
 	case exchange.StatementClosed:

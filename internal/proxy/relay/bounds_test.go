@@ -17,7 +17,8 @@ func TestALongBeginIsNotKept(t *testing.T) {
 	c := w.newClient()
 	begin := "begin /* " + strings.Repeat("x", 2000) + " */"
 	w.want("the block", c.query(begin)+c.query(insertRow)+c.query("commit"), "")
-	w.want("a long text is kept", w.relay.own.Of([]byte(begin)) == w.relay.own.Of([]byte(begin)), false)
+	first := w.relay.own.Of([]byte(begin))
+	w.want("a long text is kept", w.relay.own.Of([]byte(begin)) == first, false)
 }
 
 // vastFleet is a World whose proxies have ten times the sessions that can be listed.

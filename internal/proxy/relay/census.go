@@ -96,7 +96,7 @@ func (w *work) running() []byte {
 
 // keepQuery follows a Query. The backend's own last statement may be one of the proxy's.
 func (w *work) keepQuery() {
-	if w.executing = nil; w.readyStatus() != wire.Idle {
+	if w.readyStatus() != wire.Idle {
 		text := w.Script.Text()
 		w.lastQuery = append(w.lastQuery[:0], text[:min(len(text), standin.LongestQuery)]...)
 	}

@@ -114,9 +114,7 @@ func (d *delegate) answer() bool {
 		read.st = d.session.statements.Get(nil)
 		s.statements.Put("", read.st)
 	}
-	w.portals.Put(nil, portal{Statement: read.st, Query: read.query, Delegated: read.Bind})
-	w.Consume(len(read.Whole) - len(syncMessage))
-	w.executing = read.st
+	w.ranElsewhere(portal{Statement: read.st, Query: read.query, Delegated: read.Bind}, len(read.Whole)-len(syncMessage))
 	return true
 }
 

@@ -183,8 +183,6 @@ func (s *Session) bind(msg []byte) {
 	w.portals.Put(portalName, bound)
 }
 
-func parameters(bind []byte) wire.Reader { return exchange.Parameters(bind) }
-
 func (s *Session) describe(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	kind, name := body.Byte(), body.String()
@@ -344,4 +342,11 @@ func (s *Session) closeObject(msg []byte) {
 	if !remote {
 		s.answer(wire.CloseComplete)
 	}
+}
+
+// ranElsewhere takes n bytes of messages off the input, which have bound and executed the unnamed portal on a replica.
+func (w *work) ranElsewhere(p portal, n int) {
+	w.portals.Put(nil, p)
+	w.Consume(n)
+	w.executing = p.Statement
 }

@@ -45,7 +45,7 @@ func (s *Session) claimLocks(b *Backend) bool {
 	}
 	if s.setPin(0); w != nil && w.started {
 		if s.locks.AllTold() {
-			w.flags = w.holdings.LocksClaimed(w.flags)
+			w.ruleOut(w.holdings.LocksClaimed())
 		}
 		if !s.locks.ForgetUntold(loss) {
 			w.basis.TooLate()

@@ -172,3 +172,6 @@ func (s *Session) run(st *session.Statement, role exchange.Role, args ...[]byte)
 	s.send(exchange.CloseOwnPortal, role).readAs(exchange.PortalClosed)
 	return s.backend.queue.At(s.backend.queue.Len() - 2)
 }
+
+// skippedOwnClose follows an error that has left the proxy's own portal open, so that run closes it first.
+func (b *Backend) skippedOwnClose() { b.portalLeft = true }

@@ -54,6 +54,7 @@ func (s *Session) endScript() {
 
 func (s *Session) closeScript() {
 	if s.w.Script.Message()[0] == wire.Query {
+		s.w.executing = nil
 		if s.w.keepQuery(); s.w.portals.Unnamed().Delegated != nil {
 			s.w.portals.Remove(nil)
 		}

@@ -28,9 +28,9 @@ func TestALostBlockLooksOpenUntilItsErrorAndAfterARollbackToASavepoint(t *testin
 		}
 	}
 	want("before the error", wire.InBlock)
-	l.Raise(c, errLost, true)
+	_ = l.Raise(c, errLost, true)
 	want("after a driver's own question", wire.InBlock)
-	l.Raise(c, errLost, false)
+	_ = l.Raise(c, errLost, false)
 	want("after the error", wire.Failed)
 	if l.RunSavepoint(c, &effects.Statement{Kind: effects.Savepoint, Name: "b"}) || l.RunSavepoint(c, &effects.Statement{Kind: effects.RollbackTo, Name: "b"}) {
 		t.Error("a failed block has made a savepoint")
@@ -48,7 +48,7 @@ func TestOnlyALostBlockThatHasOnlyReadAndHasNotHeardCommits(t *testing.T) {
 	if end := l.End(c, commit); end != (Outcome{Tag: "COMMIT"}) {
 		t.Errorf("it gives %+v", end)
 	}
-	if l.Raise(c, errLost, false); l.End(c, commit).Failure == nil {
+	if _ = l.Raise(c, errLost, false); l.End(c, commit).Failure == nil {
 		t.Error("it commits after its error")
 	}
 	if c, l = lostBlock(false); l.End(c, commit).Failure == nil {

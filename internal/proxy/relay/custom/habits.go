@@ -3,7 +3,7 @@ package custom
 import (
 	"slices"
 
-	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/shared/effects"
 )
 
@@ -56,7 +56,7 @@ func (db *Database) noteHabit(h habit, holds bool) {
 // onlyLooksUp reports whether the block can be run again after the statements.
 func (c *Scope) onlyLooksUp(stmts []effects.Statement) bool {
 	if !c.Block || c.Query == nil || c.Snapshot || slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return !effects.ProvenRead(&st) && (len(st.Sets) == 0 || st.Flags&outline.Markable != 0)
+		return !effects.ProvenRead(&st) && (len(st.Sets) == 0 || st.Flags&commit.Markable != 0)
 	}) {
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
@@ -140,7 +141,7 @@ func (c *Scope) misread(stmts []effects.Statement, bind []byte) (names []string)
 // transaction has made its settings and before it takes a lock or a pin that would keep it from moving.
 func (c *Scope) mayMisread(stmts []effects.Statement, bind []byte) (names []string) {
 	onlySets := !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return !outline.SetsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&outline.Markable != 0
+		return !outline.SetsAsTold(&st) && st.Kind != effects.Savepoint && st.Kind != effects.Release || st.Flags&commit.Markable != 0
 	})
 	pins := effects.AnyOf(stmts, effects.Acquires)
 	endsAtOnce := !c.Block && !pins && c.Request.IsAllOfIt()

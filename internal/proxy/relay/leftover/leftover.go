@@ -92,12 +92,12 @@ func (l *Account) Found() session.Holdings { return l.found }
 // Read reports whether the epilogue has answered.
 func (l *Account) Read() bool { return l.read }
 
-// LocksClaimed says that the session's advisory locks no longer depend on the commit. It returns the transaction's flags without them.
-func (l *Account) LocksClaimed(flags effects.Flags) effects.Flags {
+// LocksClaimed says that the session's advisory locks no longer depend on the commit. It returns the effects that the transaction then lacks.
+func (l *Account) LocksClaimed() (ruledOut effects.Flags) {
 	if l.found &^= session.AdvisoryLocks; !l.asksMore {
-		flags &^= effects.Acquires
+		ruledOut = effects.Acquires
 	}
-	return flags &^ effects.SessionLock
+	return ruledOut | effects.SessionLock
 }
 
 // In reads the holdings from the start of a probe's row.

@@ -99,6 +99,3 @@ func (t *Txn) Unbounded(st *effects.Statement) bool {
 	asWritten.Unseen = false
 	return st.Traits&effects.Unread != 0 || t.Stale || t.Source.Unseen(&asWritten)
 }
-
-// Markable is the flags of a statement whose transaction leaves something, and so cannot simply run again.
-const Markable = effects.Writes | effects.ForceMarker | effects.Outside | effects.Schema

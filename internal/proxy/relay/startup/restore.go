@@ -3,6 +3,7 @@ package startup
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
@@ -122,7 +123,7 @@ func (r *Restoration) TookSnapshot() bool { return r.early != nil && !r.queried 
 // tells says that the statements would, and mayStartOver that it still can.
 func (r *Restoration) Check(stmts []effects.Statement, tells, mayStartOver, pinned bool) flow.Step {
 	switch {
-	case mayStartOver && (tells || !effects.AnyQuery(stmts) && effects.AnyOf(stmts, outline.Markable|effects.Holds)):
+	case mayStartOver && (tells || !effects.AnyQuery(stmts) && effects.AnyOf(stmts, commit.Markable|effects.Holds)):
 		return flow.RestartWith(flow.Needs{Startup: r.early})
 	case tells && pinned:
 		return flow.RefuseWith(ErrSnapshotTaken)
