@@ -273,7 +273,7 @@ func (s *Session) finish() {
 	if !w.commit.Failed() || w.commit.ByItself() {
 		s.keepChanges(&b.settings)
 		if w.delta.Any(session.ResetAll) && w.delta.Any(session.Localized|session.Unsure) {
-			b.reuse.Soil(&s.user) // in case RESET ALL has left more than passedOver knows of
+			b.reuse.Soil(&s.user) // in case RESET ALL has left more than PassedOver knows of
 		}
 	}
 	if w.seat == placing.Alone { // see noteEnd

@@ -32,7 +32,7 @@ func (s *Session) ask(req pool.Request) {
 	req.Place, req.Begun = s.place.For(&w.turn, &r.sched, s.timing())
 	req.Begun = req.Begun || s.request.PartlyDone() || s.serves != nil || w.journal.Verifying()
 	if b := s.hiddenOn; b != nil && b.State == pool.Idle && req.Line == &s.class.Primary && b.Fit(s) != reuse.Replace {
-		req.Backend = &b.Backend // see unmade.go
+		req.Backend = &b.Backend // see custom/unasked.go
 	}
 	if b := s.seqHome; b != nil && b.sequences.Owner() == s && w.first != nil && currval.Reads(w.first.Statements) {
 		req.Backend = &b.Backend // it has the session's values, which code may ask for
