@@ -22,7 +22,7 @@ var holdingRules = []mutation{
 	{"proxy/relay/advisory/claim.go", " && f.Epoch == c.epoch+1", "", byLockScene},
 	{"proxy/relay/advisory/step.go", "!step.follows && ", "", byLockScene},
 	{"proxy/relay/advisory/holder.go", "case frees == 0 || frees < lock.Count:", "case true:", byTapped + "a_lock_whose_release"},
-	{"proxy/relay/advisory.go", "w.round, w.rowsSince = s.r.seals.join(), true", "", byLockScene},
+	{"proxy/relay/advisory.go", "w.draws.AwaitLog(&s.r.seals)", "", byLockScene},
 	{"proxy/relay/advisory/holder.go", "step.mayFreeOneOf(held.Uncounted())", "false", byHolders + "idle_holders"},
 	{"proxy/relay/leftover/leftover.go", "st.Hidden&effects.Notifies != 0", "false", byTapped + "a_listener"},
 	{"proxy/relay/lifesigns/lifesigns.go", "l.end = endedAlone", "", byTapped + "a_claim_is_refused"},
