@@ -4,7 +4,7 @@ Steps: a session inserts into a table with a serial column. Another session then
 and asks for lastval. CONTROL=1 leaves the call out.
 Expected: its own value, as directly.
 Today: 55000, with no fault. currval still works.
-Cause (from reading only): noteSequences (internal/proxy/relay/sequences.go) counts code after DDL as drawing on anything, and the backend has no lastval to read back.
+Cause (from reading only): Request.Note (internal/proxy/relay/currval/request.go) counts code after DDL as drawing on anything, and the backend has no lastval to read back.
 """
 
 import os

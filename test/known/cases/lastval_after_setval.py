@@ -3,7 +3,7 @@
 Steps: nextval('s'), setval('s', 500) and lastval(), each by itself, while another session draws on another sequence in between.
 Expected: 500, as directly.
 Today: 55000, "lost with the server connection", although nothing has failed.
-Cause: on a backend whose values were discarded, the server has no lastval after a setval, and missedSequence (relay/sequences.go) then marks it Lost on purpose. No page says so.
+Cause: on a backend whose values were discarded, the server has no lastval after a setval, and Request.Missed (relay/currval/request.go) then marks it Lost on purpose. No page says so.
 """
 
 import time

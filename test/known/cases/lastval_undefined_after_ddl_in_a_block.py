@@ -4,7 +4,7 @@ Steps: a session inserts into a table with a serial column, and others take its 
 In a block, it then drops a table that does not exist, and asks for lastval(). No function is called.
 Expected: its own value, as directly.
 Today: 55000, "lastval is not yet defined in this session", with no fault.
-Cause: after any statement with effects.Holds, sequencesFor (internal/proxy/relay/sequences.go) counts lastval as changed, and this backend has none.
+Cause: after any statement with effects.Holds, Request.Lend (internal/proxy/relay/currval/request.go) counts lastval as changed, and this backend has none.
 """
 
 from lib import ask, begin_write, case

@@ -3,7 +3,7 @@
 Steps: a session prepares a query of a table, and drops the table. Others take its backend. It prepares another query under that name.
 Expected: 42P05, as directly.
 Today: 42P01, for the dropped table.
-Cause: mirror (internal/proxy/relay/statements.go) parses the first statement on the backend so that the server refuses the second, and that Parse fails.
+Cause: Set.Mirror (internal/proxy/relay/prepared/set.go) parses the first statement on the backend so that the server refuses the second, and that Parse fails.
 """
 
 from lib import case, failed

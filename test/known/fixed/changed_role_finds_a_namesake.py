@@ -4,7 +4,7 @@ Steps: in the schema lodger, a namesake of f() calls setseed. A block takes on a
 $user leads there. It calls f(), and the primary dies. With CONTROL=1 the role is renamed first.
 Expected: random() follows the seed, or the session gets an error.
 Before the fix: it went on without its seed.
-Cause: the analysis went by the name that the session gave (internal/proxy/relay/steering.go).
+Cause: the analysis went by the name that the session gave (internal/proxy/relay/sight/steering.go).
 """
 
 import os

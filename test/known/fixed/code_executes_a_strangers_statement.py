@@ -5,7 +5,7 @@ A third, which has no statement, calls a function that runs EXECUTE of that name
 that name, and the second's batch is followed by nothing but free text of the third's. With CONTROL=1 the second session sends nothing.
 Expected: 26000, and then the third's own statement.
 Before: the first session's statement runs for the third.
-Cause: mirror (internal/proxy/relay/statements.go) strikes the name from Backend.statements when it sends a Close that the server then skips.
+Cause: Set.Mirror (internal/proxy/relay/prepared/set.go) strikes the name from Backend.statements when it sends a Close that the server then skips.
 """
 
 import os

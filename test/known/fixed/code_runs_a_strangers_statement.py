@@ -4,7 +4,7 @@ Steps: Alice runs PREPARE report. Bob sends a batch whose INSERT fails, with EXE
 function that runs EXECUTE 'EXECUTE report'.
 Expected: 26000, as directly. With CONTROL=1 Bob's INSERT succeeds.
 Before: Alice's statement runs.
-Cause: mirror (internal/proxy/relay/statements.go) forgets Alice's copy when it sends the Close, which the server skips. So exposeStatements (names.go) does not close it.
+Cause: Set.Mirror (internal/proxy/relay/prepared/set.go) forgets Alice's copy when it sends the Close, which the server skips. So Set.Expose (prepared/names.go) does not close it.
 """
 
 import os

@@ -3,7 +3,7 @@
 Steps: PREPARE p AS SELECT * FROM t, while another session takes that backend. A column is added, p is executed, the column is dropped, and p is executed again.
 Expected: 0A000 and then the row, as directly.
 Before: the row with the new column, and then 0A000.
-Cause: mirror (relay/statements.go) runs the PREPARE again on a backend that lacks it, and does not compare the columns with the first.
+Cause: Set.Mirror (relay/prepared/set.go) runs the PREPARE again on a backend that lacks it, and does not compare the columns with the first.
 """
 
 from lib import ask, begin_write, case, failed

@@ -4,7 +4,7 @@ Steps: Carol and Alice each PREPARE a statement named report, with their own ten
 The second, which never runs, is into a table whose trigger routes by 'INSERT INTO log_' || NEW.region. She then runs EXECUTE report.
 Expected: Carol's own statement runs, as directly. With CONTROL=1 the first INSERT succeeds.
 Before: Alice's runs, and Carol's own is gone for good.
-Cause: exposeStatements (internal/proxy/relay/names.go) forgets Alice's copy when it sends the Close, which the server skips after the error. After free text,
+Cause: Set.Expose (internal/proxy/relay/prepared/names.go) forgets Alice's copy when it sends the Close, which the server skips after the error. After free text,
 gotWhatTextHolds (freetext.go) takes any statement that the backend lists and the proxy does not know for one that the text has prepared.
 """
 

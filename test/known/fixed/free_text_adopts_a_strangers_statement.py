@@ -4,7 +4,7 @@ Steps: Carol and Alice each PREPARE a statement named report, with their own ten
 his own report behind it. Carol inserts a row, which a trigger routes by 'INSERT INTO log_' || NEW.region. She then runs EXECUTE report.
 Expected: Carol's own statement runs, as directly. With CONTROL=1 Bob's INSERT succeeds.
 Before: Alice's runs, and Carol's own is gone for good.
-Cause: mirror (internal/proxy/relay/statements.go) forgets Alice's copy when it sends the Close, which the server skips after Bob's error. After free text,
+Cause: Set.Mirror (internal/proxy/relay/prepared/set.go) forgets Alice's copy when it sends the Close, which the server skips after Bob's error. After free text,
 gotWhatTextHolds (freetext.go) takes any statement that the backend lists and the proxy does not know for one that the text has prepared.
 """
 

@@ -4,7 +4,7 @@ Steps: in schemas off the path, a namesake of f() calls setseed. A block renames
 a caller a path that leads to it. It calls f() and rolls back, which leaves the seed. The primary dies. With CONTROL=1 the block commits.
 Expected: random() follows the seed, or the session gets an error.
 Before: each goes on without its seed.
-Cause: objects were left out by the catalog from before the block's own DDL (sight in internal/proxy/relay/steering.go).
+Cause: objects were left out by the catalog from before the block's own DDL (Steering.Words in internal/proxy/relay/sight/steering.go).
 """
 
 import os

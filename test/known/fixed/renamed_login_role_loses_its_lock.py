@@ -4,7 +4,7 @@ Steps: in the schema lodger, a namesake of f() takes a session advisory lock. A 
 guest is renamed to lodger, so that $user leads there, and the session calls f(). With CONTROL=1 the role has that name from the start.
 Expected: the session holds the lock, or gets an error.
 Before: f() returns, and with no fault another session can take the lock. The session's pg_advisory_unlock returns false.
-Cause: the analysis went by the name that the login gave. Only SET ROLE made $user stand for any schema (sight in internal/proxy/relay/steering.go).
+Cause: the analysis went by the name that the login gave. Only SET ROLE made $user stand for any schema (Steering.Words in internal/proxy/relay/sight/steering.go).
 """
 
 import os

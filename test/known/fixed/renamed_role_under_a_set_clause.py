@@ -4,7 +4,7 @@ Steps: in the schema lodger, a namesake of f() calls setseed. g() calls f() unde
 lacks $user. A block takes on a role, which is then renamed to lodger. It calls g(), and the primary dies. With CONTROL=1 the role is renamed first.
 Expected: random() follows the seed, or the session gets an error.
 Before: it goes on without its seed.
-Cause: $user followed a renamed role only on the session's own paths (internal/proxy/relay/steering.go).
+Cause: $user followed a renamed role only on the session's own paths (internal/proxy/relay/sight/steering.go).
 """
 
 import os

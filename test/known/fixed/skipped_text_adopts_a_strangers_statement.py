@@ -4,7 +4,7 @@ Steps: one session runs PREPARE and EXECUTE. Another sends a batch with one Sync
 that splices free text into dynamic SQL. No fault is needed. With CONTROL=1 the INSERT succeeds.
 Expected: the second session has no statement. It gets 26000 for that name, and can prepare its own under it.
 Before: pg_prepared_statements shows it the other's text, its EXECUTE runs the other's INSERT, and its own PREPARE gets 42P05.
-Cause: exposeStatements (internal/proxy/relay/names.go) strikes strangers' statements from Backend.statements when it sends their Close, which the server
+Cause: Set.Expose (internal/proxy/relay/prepared/names.go) strikes strangers' statements from Backend.statements when it sends their Close, which the server
 skips after the error. The epilogue then finds one that it does not know, and gotWhatTextHolds (freetext.go) adopts it as the free text's own.
 """
 

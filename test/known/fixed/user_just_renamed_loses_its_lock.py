@@ -4,7 +4,7 @@ Steps: a namesake of f() in another schema takes a session advisory lock. The ro
 so that $user leads there, and the session calls f() at once. That is done for five roles. With CONTROL=1 it calls f() 3 s later.
 Expected: the session holds the lock, or gets an error.
 Before: for most of them f() returned, and with no fault another session could take the lock. It was not seen without replicas.
-Cause: the analysis went by the old name until the proxy had looked the login up again (logins.latest.Renamed in internal/proxy/relay/steering.go).
+Cause: the analysis went by the old name until the proxy had looked the login up again (Steering.Words in internal/proxy/relay/sight/steering.go).
 """
 
 import os

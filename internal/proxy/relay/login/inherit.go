@@ -11,7 +11,7 @@ import (
 
 const eventTriggers = "event_triggers"
 
-// inheritable are those settings. A session has a bit for each.
+// inheritable are those settings. See Bequeath.
 var inheritable = [...]string{control.IdleSessionTimeout, eventTriggers}
 
 // bequest returns the value for a session that has not chosen one, if backends lack it.
