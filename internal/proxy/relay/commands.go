@@ -107,7 +107,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		w.rebegun = false
 	}
 	if w.BeginBlock(block.Begin{Statement: begin, Effects: st}) {
-		s.startBlockClock()
+		s.startBlockClock(0)
 	}
 	w.backendBlock.Yield()
 	if st.Kind == effects.StartTransaction {
@@ -216,7 +216,7 @@ func (s *Session) leaveBlock(chain bool) {
 	w.portals.Clear()
 	w.lost.Forget()
 	w.LeaveBlock(chain)
-	s.startBlockClock()
+	s.startBlockClock(0)
 }
 
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {

@@ -103,9 +103,9 @@ func (s *Session) postponesIdleTimeout() bool {
 	return true
 }
 
-// startBlockClock notes the start of a block, which a replay does not move.
-func (s *Session) startBlockClock() {
+// startBlockClock notes the start of a block, which a replay does not move. It has an age if an earlier worker has begun it.
+func (s *Session) startBlockClock(age time.Duration) {
 	if !s.w.journal.Verifying() {
-		s.w.blockAt = s.r.now
+		s.w.blockAt = s.r.now - age
 	}
 }

@@ -24,15 +24,5 @@ func (b *Backend) endedWith(cause *wire.Error) {
 		b.lose(cause)
 		return
 	}
-	b.r.counters.BackendsLost++
-	first := b.served()
-	for _, s := range b.evacuate() {
-		if s != first || s.closed {
-			s.interrupted(b, nil)
-			continue
-		}
-		s.w.history.TurnedAway()
-		s.w.commit.Skip()
-		s.rerun()
-	}
+	b.turnedAway()
 }

@@ -57,6 +57,21 @@ func (b *Backend) served() *Session {
 	return nil
 }
 
+// turnedAway gives up a backend that had ended before it read any of the first request.
+func (b *Backend) turnedAway() {
+	b.r.counters.BackendsLost++
+	first := b.served()
+	for _, s := range b.evacuate() {
+		if s != first || s.closed {
+			s.interrupted(b, nil)
+			continue
+		}
+		s.w.history.TurnedAway()
+		s.w.commit.Skip()
+		s.rerun()
+	}
+}
+
 // misfit gives up a backend that has refused a message of the proxy's own
 // before the client's request could run.
 func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {

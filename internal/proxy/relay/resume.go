@@ -81,8 +81,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 func (s *Session) goTo(at *takeover.Place, input int, t *takeover.Times) {
 	place := at.Restore(input, sqlBegin, s.r.own.Of)
 	if s.w.standAt(&place); at.Block {
-		s.startBlockClock()
-		s.w.blockAt -= t.BlockAge(s.r.world)
+		s.startBlockClock(t.BlockAge(s.r.world))
 	}
 }
 
