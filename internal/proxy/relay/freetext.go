@@ -154,7 +154,7 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	if role == exchange.Epilogue {
 		b.reuse.GotHoldings(*row)
 	}
-	found, listens, prepared := leftover.In(row), isTrue(row.Value()), prepared.ParseList(row.Value())
+	found, listens, prepared := leftover.In(row), exchange.IsTrue(row.Value()), prepared.ParseList(row.Value())
 	maps.DeleteFunc(prepared, func(name string, _ []byte) bool { return b.statements.Has(name) || frontend.Reserved([]byte(name)) })
 	if found&session.TemporaryObjects != 0 {
 		b.reuse.FoundTemporary()

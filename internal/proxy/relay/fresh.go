@@ -98,5 +98,3 @@ func (b *Backend) gotPosition(number uint32, msg []byte) {
 	clear(b.beforeProbe)
 	b.beforeProbe = b.beforeProbe[:0]
 }
-
-func isTrue(value []byte) bool { return exchange.IsTrue(value) }

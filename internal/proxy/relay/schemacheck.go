@@ -206,7 +206,7 @@ func (s *Session) differsInSettings() bool {
 func (b *Backend) gotCheck(msg []byte) {
 	row, db := wire.Body(msg), b.class.db
 	row.Uint16()
-	if b.checks.Answer(); isTrue(row.Value()) {
+	if b.checks.Answer(); exchange.IsTrue(row.Value()) {
 		b.invalidate(0)
 	}
 	b.checks.Cleared()

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/seal"
@@ -48,8 +49,8 @@ func (s *Session) askWithLastValues(f probe.Facts) bool {
 func (s *Session) gotLastValue(oid uint32, row *wire.Reader) {
 	r, w, db := s.r, s.w, s.class.db
 	allowed, value := row.Value(), row.Value()
-	if w.draws.Answered(len(value) != 8 && allowed != nil && !isTrue(allowed)); len(value) != 8 {
-		if isTrue(allowed) && slices.Contains(w.values.Kept(), oid) { // it has issued nothing since it was restarted
+	if w.draws.Answered(len(value) != 8 && allowed != nil && !exchange.IsTrue(allowed)); len(value) != 8 {
+		if exchange.IsTrue(allowed) && slices.Contains(w.values.Kept(), oid) { // it has issued nothing since it was restarted
 			s.fail(failure.NotReplayed(replay.SequenceBehind))
 		}
 		return

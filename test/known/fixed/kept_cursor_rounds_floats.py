@@ -3,7 +3,7 @@
 Steps: the servers have extra_float_digits = 0. Hold a cursor over one third, and fetch it in binary.
 Expected: the stored value, as directly.
 Before: 0.333333333333333.
-Cause: mayCopyCursor looks only at the session's own value of that setting.
+Cause: Kept.Copy (internal/proxy/relay/cursors/copy.go) looks only at the session's own value of that setting.
 """
 
 from lib import case
