@@ -52,7 +52,7 @@ func TestOnlyAnUnknownNameCostsALook(t *testing.T) {
 		c.query(fmt.Sprintf("select a%d from t", i))
 		c.query("select 1 from missing")
 	}
-	w.want("looks", fmt.Sprint(w.looked), "[{[missing] false}]")
+	w.want("looks", fmt.Sprint(w.looked), "[{[missing] false map[]}]")
 	w.want("fetches", w.fetches, fetches)
 }
 
@@ -65,7 +65,7 @@ func TestAChangeUnderWayFallsOnItsDependents(t *testing.T) {
 		w.play(100 * time.Millisecond)
 		w.want("the answer", c.query("insert into t values (1)"), "")
 	}
-	w.want("looks, before and after", fmt.Sprint(w.looked), "[{[t] false} {[t] false}]")
+	w.want("looks, before and after", fmt.Sprint(w.looked), "[{[t] false map[]} {[t] false map[]}]")
 }
 
 func TestNewsOfTheCatalogIsAwaitedOnlyOnceTheOldLeaseIsOver(t *testing.T) {
