@@ -32,7 +32,9 @@ type binding struct {
 // bindingsQuery leaves out temporary schemas. What a text search configuration or dictionary does counts as part of its name.
 // PostgreSQL's own share one row, default privileges another, and casts, operator classes and conversions a third.
 const bindingsQuery = `select oid, nspname::text, concat(nspowner, nspacl), true, null::text, false from pg_namespace where oid >= 2200 and nspname !~ '^pg_(toast_)?temp_'
- union all select a.oid, rolname, concat(rolsuper, rolinherit, rolbypassrls, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
+ union all ` + otherBindings
+
+const otherBindings = `select a.oid, rolname, concat(rolsuper, rolinherit, rolbypassrls, a.oid = (select datdba from pg_database where datname = current_database()), memberships), false, null, false
   from pg_authid a left join (select member, sum(hash_record_extended((roleid, xmin), 0)) from pg_auth_members group by 1) m (oid, memberships) using (oid)
  union all select oid, name, null, false, null, false from (select oid, enumlabel from pg_enum
   union all select oid, spcname from pg_tablespace

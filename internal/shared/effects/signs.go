@@ -29,7 +29,8 @@ const (
 	pollStatement   = "holdfast_invalidated"
 	recentStatement = "holdfast_recent"
 	smallRows       = `select concat_ws(' ', count(*), sum(hash), ` + sessionLibraries + `), current_setting('track_counts') from (
- select hash_record_extended(bindings, 1) from (` + bindingsQuery + `) bindings
+ select hash_record_extended(bindings, 1) from (` + otherBindings + `) bindings
+ union all select hash_record_extended((oid, xmin), 8) from pg_namespace where nspname not between 'pg_t' and 'pg_u'
  union all select hash_record_extended((oid, xmin), 3) from pg_operator where oid >= 16384
  union all select hash_record_extended((oid, xmin), 4) from pg_cast where oid >= 16384
  union all select hash_record_extended((oid, xmin), 5) from pg_amproc where oid >= 16384

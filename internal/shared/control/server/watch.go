@@ -180,7 +180,7 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 // lookNow costs one poll if the catalog has not had an invalidation, and nothing has been announced.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
 	var at, doubted effects.Changes
-	all, named := false, true
+	all, named := false, true // every look has names
 	for _, l := range asked {
 		named = named && len(l.At.Names)+len(l.Doubted) > 0
 		all, at, doubted = all || l.At.All, at.Merge(effects.Changes{Names: l.At.Names, In: l.At.In}), doubted.Merge(l.Doubts())
@@ -188,9 +188,9 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	w.work.Lock()
 	defer w.work.Unlock()
 	store := w.store.Load()
-	if !all && named && w.migrating() {
+	if small := store.Whole() && store.Len() <= smallCatalog; !all && (named && w.migrating() || !small && w.migratedLately()) {
 		w.noteInvalidated() // a poll would most likely say so, and takes longer than the reading
-	} else if err = w.poll(); err == nil && w.invalidated && (all || store.Whole() && store.Len() <= smallCatalog) {
+	} else if err = w.poll(); err == nil && w.invalidated && (all || small) {
 		err, at = w.read(store, effects.Changes{All: true}), effects.Changes{}
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
@@ -208,6 +208,13 @@ func (w *watch) migrating() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return time.Since(w.announcedAt) < pollInterval
+}
+
+// migratedLately is migrating for a large catalog, of which no poll can vouch for all until it has had a full pass.
+func (w *watch) migratedLately() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.announcedAt) < time.Second
 }
 
 // poll asks whether the catalog has had an invalidation. The caller holds work.
