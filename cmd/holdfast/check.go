@@ -12,6 +12,8 @@ import (
 	"unicode"
 
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control/client"
 	"holdfast/internal/shared/login"
@@ -135,9 +137,9 @@ func (c *checklist) agent(f *config.File) {
 	case "builtin":
 		c.warn("the builtin engine is for demonstrations and tests; run production on postgres")
 	case "postgres":
-		c.fail(postgres.CheckSettings(cfg.Settings))
+		c.fail(pgconf.CheckSettings(cfg.Settings))
 		if f.IsNode() {
-			c.fail(cmp.Or(postgres.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), postgres.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir),
+			c.fail(cmp.Or(pgnode.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), pgnode.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir),
 				postgres.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
 		}
 	}

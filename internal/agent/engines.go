@@ -15,6 +15,8 @@ import (
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/control/pgservices"
 	"holdfast/internal/shared/control/server"
 )
@@ -50,8 +52,8 @@ func (c Config) Check() error {
 		return err
 	}
 	c = c.WithDefaults()
-	return errors.Join(postgres.CheckSettings(c.Settings),
-		cmp.Or(postgres.CheckPrograms(c.PGBin, c.RunAs, c.Settings), postgres.CheckHBA(c.PGBin, c.RunAs, c.DataDir, c.HBA)))
+	return errors.Join(pgconf.CheckSettings(c.Settings),
+		cmp.Or(pgnode.CheckPrograms(c.PGBin, c.RunAs, c.Settings), postgres.CheckHBA(c.PGBin, c.RunAs, c.DataDir, c.HBA)))
 }
 
 // Runs holds, by key, what an agent must have in common with one whose running server it takes over.
@@ -72,7 +74,7 @@ func (c Config) CheckTakeOver(runs url.Values) error {
 	if c = c.WithDefaults(); c.Engine != EnginePostgres {
 		return nil
 	}
-	return postgres.CheckData(c.PGBin, c.RunAs, c.DataDir)
+	return pgnode.CheckData(c.PGBin, c.RunAs, c.DataDir)
 }
 
 func sameDir(a, b string) bool {

@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A server ignores a whole reload if any of its files has a line that it cannot parse, or a name that it
@@ -21,10 +24,10 @@ const fileError = `case when not bool_or(applied) then min(format('%s, line %s: 
 // filesQuery also lists the settings that are neither in the agent's files, which are in $1, nor ALTER SYSTEM's.
 const filesQuery = `select ` + fileError + `, bool_or(error is not null and not users),
   array_agg(name order by seqno) filter (where users and name is not null), array_agg(setting order by seqno) filter (where users and name is not null)
-from pg_file_settings, lateral (select not starts_with(sourcefile, $1) and sourcefile not like '%/` + autoConf + `' as users) whose`
+from pg_file_settings, lateral (select not starts_with(sourcefile, $1) and sourcefile not like '%/` + pgconf.AutoConf + `' as users) whose`
 
 func (s *Server) usersInclude() string {
-	return "include_if_exists " + quote(s.dataPath("postgresql.conf")) + "\n"
+	return "include_if_exists " + pgconf.Quote(s.DataPath("postgresql.conf")) + "\n"
 }
 
 const acceptedInclude = "include_if_exists '" + acceptedFile + "'\n"
@@ -33,31 +36,31 @@ const acceptedInclude = "include_if_exists '" + acceptedFile + "'\n"
 func (s *Server) include(wanted, other string) error {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
-	text, err := os.ReadFile(s.serverPath("postgresql.conf"))
+	text, err := os.ReadFile(s.ServerPath("postgresql.conf"))
 	if err != nil || !strings.Contains(string(text), other) {
 		return err
 	}
-	return s.tools.writeQuickly(s.serverPath("postgresql.conf"), strings.Replace(string(text), other, wanted, 1))
+	return s.Tools.WriteQuickly(s.ServerPath("postgresql.conf"), strings.Replace(string(text), other, wanted, 1))
 }
 
 func (s *Server) bypassed() bool {
-	text, _ := os.ReadFile(s.serverPath("postgresql.conf")) // a running server has one
+	text, _ := os.ReadFile(s.ServerPath("postgresql.conf")) // a running server has one
 	return strings.Contains(string(text), acceptedInclude)
 }
 
 // enforce has the server take on a role.
 func (s *Server) enforce(ctx context.Context, r role) error {
 	var fault string
-	if err := s.ops.row(ctx, "select "+fileError+" from pg_file_settings", &fault); err != nil {
+	if err := s.ops.Row(ctx, "select "+fileError+" from pg_file_settings", &fault); err != nil {
 		return err
 	}
-	if fault != "" && exists(s.serverPath(acceptedFile)) {
-		s.opts.Log.Warn("the server gets its last sound settings until this error is corrected", "error", fault)
+	if fault != "" && pgnode.Exists(s.ServerPath(acceptedFile)) {
+		s.Opts.Log.Warn("the server gets its last sound settings until this error is corrected", "error", fault)
 		if err := s.include(acceptedInclude, s.usersInclude()); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.reload())
+	return errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.Reload())
 }
 
 // readmitSettings goes back to the user's file, once that is sound.
@@ -65,35 +68,35 @@ func (s *Server) readmitSettings(ctx context.Context) error {
 	if !s.bypassed() {
 		return nil
 	}
-	if s.tools.command(ctx, "postgres", "-C", "port", "-D", s.opts.DataDir).Run() != nil {
+	if s.Tools.Command(ctx, "postgres", "-C", "port", "-D", s.Opts.DataDir).Run() != nil {
 		return nil //nolint:nilerr // it is not sound yet
 	}
-	return errors.Join(s.include(s.usersInclude(), acceptedInclude), s.reload())
+	return errors.Join(s.include(s.usersInclude(), acceptedInclude), s.Reload())
 }
 
 // acceptSettings notes what the user's files say. It fails on an error that enforce could not get around.
-func (s *Server) acceptSettings(ctx context.Context, conn *session) error {
+func (s *Server) acceptSettings(ctx context.Context, conn *pgnode.Session) error {
 	var fault string
 	var elsewhere bool
 	var names, values []string
 	bypassed := s.bypassed()
-	if err := conn.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, filesQuery, s.serverPath("")+"/").Scan(&fault, &elsewhere, &names, &values)
+	if err := conn.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, filesQuery, s.ServerPath("")+"/").Scan(&fault, &elsewhere, &names, &values)
 	}); err != nil {
 		return err
 	}
 	switch {
-	case fault != "" && (elsewhere || !exists(s.serverPath(acceptedFile))):
+	case fault != "" && (elsewhere || !pgnode.Exists(s.ServerPath(acceptedFile))):
 		return errors.New(fault)
 	case fault != "" || bypassed || s.bypassed():
 		return nil
 	}
 	var text strings.Builder
 	for i, name := range names {
-		text.WriteString(formatSettings(map[string]string{name: values[i]}))
+		text.WriteString(pgconf.Format(map[string]string{name: values[i]}))
 	}
-	if old, err := os.ReadFile(s.serverPath(acceptedFile)); err == nil && string(old) == text.String() {
+	if old, err := os.ReadFile(s.ServerPath(acceptedFile)); err == nil && string(old) == text.String() {
 		return nil
 	}
-	return s.tools.writeQuickly(s.serverPath(acceptedFile), text.String())
+	return s.Tools.WriteQuickly(s.ServerPath(acceptedFile), text.String())
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A script that tightens every role or database, or the dump of another cluster, takes the agents' logins with it, on all nodes at once. Their
@@ -30,8 +32,6 @@ const (
 update pg_database set datallowconn = true where datname = current_database() and not datallowconn;
 update pg_authid set rolname = '` + engine.AgentRole + `' where rolname = session_user and rolname <> '` + engine.AgentRole + `';
 alter role ` + engine.AgentRole + ` login valid until 'infinity' password `
-
-	wrongPassword = "28P01"
 )
 
 // rescueAddress is one that only the agent connects from, and only once its password has been refused.
@@ -55,8 +55,8 @@ const keptPasswords = 4
 
 // passwords is the agent's present one, and then those of the cluster's former secrets.
 func (s *Server) passwords() []string {
-	text, _ := os.ReadFile(s.serverPath("pgpass")) // a new agent has none
-	passwords := []string{s.opts.AgentPassword}
+	text, _ := os.ReadFile(s.ServerPath("pgpass")) // a new agent has none
+	passwords := []string{s.Opts.AgentPassword}
 	for line := range strings.Lines(string(text)) {
 		if password, ok := strings.CutPrefix(strings.TrimSuffix(line, "\n"), passfileEntry); ok && !slices.Contains(passwords, password) {
 			passwords = append(passwords, password)
@@ -99,32 +99,29 @@ func (s *Server) rescueConfigs() (configs []*pgx.ConnConfig) {
 }
 
 func (s *Server) restoreLogin(ctx context.Context) {
-	verifier, err := quickVerifier(s.opts.AgentPassword)
+	verifier, err := quickVerifier(s.Opts.AgentPassword)
 	if err == nil {
-		err = s.status.exec(ctx, unbar+literal(verifier))
+		err = s.status.Exec(ctx, unbar+pgconf.Literal(verifier))
 	}
 	if err != nil {
-		s.opts.Log.Debug("cannot restore the agents' login", "error", err)
+		s.Opts.Log.Debug("cannot restore the agents' login", "error", err)
 		return
 	}
-	s.opts.Log.Warn("the login of " + engine.AgentRole + " was not as this agent sets it, and has been set again, since failover depends on it")
+	s.Opts.Log.Warn("the login of " + engine.AgentRole + " was not as this agent sets it, and has been set again, since failover depends on it")
 }
 
 // restoreDatabase acts on a primary's refusal of a login, if that is because the database has been dropped or renamed.
 func (s *Server) restoreDatabase(refusal error) {
 	const noSuchDatabase = "3D000"
-	s.mu.Lock()
-	primary := s.epoch != 0
-	s.mu.Unlock()
-	if !primary || !hasCode(refusal, noSuchDatabase) || !s.restoring.CompareAndSwap(false, true) {
+	if s.Leads() == 0 || !pgnode.HasCode(refusal, noSuchDatabase) || !s.restoring.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
 		defer s.restoring.Store(false)
 		config := s.Admin()
 		config.Database, config.RuntimeParams["synchronous_commit"] = "template1", "local"
-		err := once(context.Background(), config, "create database postgres template template0") // it ends with the server at the latest
-		s.opts.Log.Warn("creating the database postgres again, since the agents work in it", "error", err)
-		time.Sleep(slotRetry)
+		err := pgnode.Once(context.Background(), config, "create database postgres template template0") // it ends with the server at the latest
+		s.Opts.Log.Warn("creating the database postgres again, since the agents work in it", "error", err)
+		time.Sleep(pgnode.RetryPause)
 	}()
 }

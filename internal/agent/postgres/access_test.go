@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/tools/testkit"
@@ -57,7 +57,7 @@ func (n *node) promoteAndAwaitPassword(epoch uint64) {
 	testkit.Must(n.t, n.Barrier(n.ctx))
 	testkit.Eventually(n.t, "the password works again", func() error {
 		_, err := n.Status(n.ctx)
-		conn, refusal := postgres.Connect(n.ctx, n.Admin())
+		conn, refusal := pgnode.Connect(n.ctx, n.Admin())
 		if refusal == nil {
 			conn.Close(n.ctx)
 		}

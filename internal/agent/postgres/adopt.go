@@ -12,38 +12,40 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
 // inspectData reports whether there is a database, and adopts one if told to.
 func (s *Server) inspectData(ctx context.Context) (bool, error) {
-	version, err := os.ReadFile(s.dataPath("PG_VERSION"))
+	version, err := os.ReadFile(s.DataPath("PG_VERSION"))
 	if errors.Is(err, os.ErrNotExist) {
 		return false, s.prepareDirs()
 	}
 	if err != nil {
 		return false, err
 	}
-	if err := s.tools.checkRelease(s.opts.DataDir, version); err != nil {
+	if err := s.Tools.CheckRelease(s.Opts.DataDir, version); err != nil {
 		return false, err
 	}
-	text, err := os.ReadFile(s.dataPath(formatFile))
+	text, err := os.ReadFile(s.DataPath(formatFile))
 	if format, _ := strconv.Atoi(strings.TrimSpace(string(text))); format > dataFormat {
-		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.opts.DataDir, format)
+		return false, fmt.Errorf("%s has format %d, which needs a newer holdfast", s.Opts.DataDir, format)
 	}
 	if err := s.resumeSkip(); err != nil {
 		return false, err
 	}
-	if exists(s.dataPath(restoringFile)) && !s.isBackup() {
+	if pgnode.Exists(s.DataPath(restoringFile)) && !s.isBackup() {
 		return true, s.finishRestore(ctx)
 	}
 	// A backup of one cluster, which is to found another, has the file too.
-	if errors.Is(err, os.ErrNotExist) || exists(s.dataPath(recoverySignal)) || s.mayAdopt() && s.isSeed(ctx) {
+	if errors.Is(err, os.ErrNotExist) || pgnode.Exists(s.DataPath(recoverySignal)) || s.mayAdopt() && s.isSeed(ctx) {
 		return true, s.adopt(ctx)
 	}
 	if err == nil && s.isBackup() { // in a cluster that has opened, it is only an old disk
 		var record cluster.Record
-		if record, err = s.opts.Record(ctx); err == nil && record.Epoch == 0 {
+		if record, err = s.Opts.Record(ctx); err == nil && record.Epoch == 0 {
 			err = s.adoptBackup(ctx)
 		}
 	}
@@ -55,7 +57,7 @@ func (s *Server) adopt(ctx context.Context) error {
 		return s.adoptBackup(ctx)
 	}
 	if !s.mayAdopt() {
-		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.opts.DataDir)
+		return fmt.Errorf("%s holds a database that Holdfast did not create; set adopt = true to take it over, or empty it", s.Opts.DataDir)
 	}
 	if err := s.checkFounding(ctx); err != nil {
 		return err
@@ -64,13 +66,13 @@ func (s *Server) adopt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if state := control["Database cluster state"]; state != "shut down" || exists(s.dataPath(standbySignal)) {
-		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.opts.DataDir, state)
+	if state := control["Database cluster state"]; state != "shut down" || pgnode.Exists(s.DataPath(pgnode.StandbySignal)) {
+		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.Opts.DataDir, state)
 	}
 	if err := s.checkUnlogged(); err != nil {
 		return err
 	}
-	s.opts.Log.Info("adopting the existing database", "data_dir", s.opts.DataDir)
+	s.Opts.Log.Info("adopting the existing database", "data_dir", s.Opts.DataDir)
 	if err := s.takeOverOuterConf(ctx); err != nil {
 		return err
 	}
@@ -89,13 +91,13 @@ func (s *Server) adopt(ctx context.Context) error {
 	if s.isBackup() {
 		return s.adoptBackup(ctx)
 	}
-	wasRun := exists(s.dataPath(formatFile)) || s.archive.asked.note != ""
+	wasRun := pgnode.Exists(s.DataPath(formatFile)) || s.archive.asked.note != ""
 	return s.takeOver(ctx, wasRun && (!s.isOwn() || !s.isAdopted()))
 }
 
 // takeOver is the last step of an adoption.
 func (s *Server) takeOver(ctx context.Context, isCopy bool) error {
-	record, err := s.opts.Record(ctx)
+	record, err := s.Opts.Record(ctx)
 	if err == nil && record.Epoch == 0 { // or else a cluster of one takes its own database back
 		err = s.settleHeritage(ctx, isCopy)
 	}
@@ -110,8 +112,8 @@ func (s *Server) takeOver(ctx context.Context, isCopy bool) error {
 
 // checkFounding keeps a database from being adopted beside the cluster's own, whose commits it may lack.
 func (s *Server) checkFounding(ctx context.Context) error {
-	record, err := s.opts.Record(ctx)
-	own := exists(s.dataPath(formatFile)) && !s.isBackup()
+	record, err := s.Opts.Record(ctx)
+	own := pgnode.Exists(s.DataPath(formatFile)) && !s.isBackup()
 	if err == nil && record.Epoch > 0 && (!own || !mayFound(record)) {
 		err = s.errFounded("cannot be adopted, since the cluster has a database already")
 	}
@@ -121,43 +123,43 @@ func (s *Server) checkFounding(ctx context.Context) error {
 // privateArgs returns the arguments for a server that nobody can connect to. It has the operator's settings,
 // and room for whatever the control file says that the database may hold.
 func (s *Server) privateArgs(ctx context.Context) ([]string, error) {
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// Debian keeps these in /etc, and a restored backup needs them.
 	for name, text := range map[string]string{usersConf: "", "pg_ident.conf": "", "pg_hba.conf": "local all all peer\nhost all all samehost scram-sha-256\n"} {
-		if exists(s.dataPath(name)) {
+		if pgnode.Exists(s.DataPath(name)) {
 			continue
 		}
-		if err := s.tools.write(s.dataPath(name), []byte(text)); err != nil {
+		if err := s.Tools.Write(s.DataPath(name), []byte(text)); err != nil {
 			return nil, err
 		}
 	}
-	path := s.serverPath("single.conf")
-	if err := s.tools.writeQuickly(path, s.usersInclude()+formatSettings(s.opts.Settings)); err != nil {
+	path := s.ServerPath("single.conf")
+	if err := s.Tools.WriteQuickly(path, s.usersInclude()+pgconf.Format(s.Opts.Settings)); err != nil {
 		return nil, err
 	}
 	level := "replica"
 	if control["wal_level setting"] == "logical" {
 		level = "logical"
 	}
-	args := []string{"-D", s.opts.DataDir}
+	args := []string{"-D", s.Opts.DataDir}
 	for _, setting := range []string{
-		"config_file=" + path, "data_directory=" + s.opts.DataDir,
+		"config_file=" + path, "data_directory=" + s.Opts.DataDir,
 		"exit_on_error=on", "log_min_error_statement=panic", "log_statement=none", "password_encryption=scram-sha-256",
-		"wal_level=" + level, "max_prepared_transactions=" + control[sizes["max_prepared_transactions"]],
+		"wal_level=" + level, "max_prepared_transactions=" + control[pgconf.Sizes["max_prepared_transactions"]],
 		"synchronous_standby_names=", "default_transaction_read_only=off",
 	} {
 		args = append(args, "-c", setting)
 	}
 	const timestamps = "track_commit_timestamp"
-	if _, chosen := s.opts.Settings[timestamps]; chosen || control[timestamps+" setting"] != "on" {
+	if _, chosen := s.Opts.Settings[timestamps]; chosen || control[timestamps+" setting"] != "on" {
 		return args, nil
 	}
-	value, err := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", timestamps}, args...)...))
+	value, err := engine.Output(s.Tools.Command(ctx, "postgres", append([]string{"-C", timestamps}, args...)...))
 	if err == nil && !slices.Contains(strings.Fields(string(value)), "on") {
-		err = fmt.Errorf("%s has commit timestamps, which would be erased; set %s in agent.settings, to on or off", s.opts.DataDir, timestamps)
+		err = fmt.Errorf("%s has commit timestamps, which would be erased; set %s in agent.settings, to on or off", s.Opts.DataDir, timestamps)
 	}
 	return args, err
 }
@@ -172,7 +174,7 @@ func (s *Server) runAloneIn(ctx context.Context, database string, moreArgs, stat
 	if err != nil {
 		return nil, err
 	}
-	cmd := s.tools.command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"--", database})...)
+	cmd := s.Tools.Command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"--", database})...)
 	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
 	return engine.Output(cmd)
 }
@@ -206,34 +208,34 @@ func (s *Server) askAloneIn(ctx context.Context, database string, moreArgs []str
 
 // install gives a stopped primary the agent's role, without letting anyone connect.
 func (s *Server) install(ctx context.Context, statements ...string) error {
-	verifier, err := quickVerifier(s.opts.AgentPassword)
+	verifier, err := quickVerifier(s.Opts.AgentPassword)
 	if err != nil {
 		return err
 	}
 	statements = append(statements,
 		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
-		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+literal(verifier),
+		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+pgconf.Literal(verifier),
 		anchor, raiseSubscriptions)
 	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}
-	if err := errors.Join(s.tools.write(s.adoptedPath(), nil), s.noteOwned()); err != nil {
+	if err := errors.Join(s.Tools.Write(s.adoptedPath(), nil), s.noteOwned()); err != nil {
 		return err
 	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
-	if err := errors.Join(removeIfExists(s.serverPath(sharedFile)), removeIfExists(s.dataPath(baseFile)), s.forgetLogStamp()); err != nil {
+	if err := errors.Join(pgnode.RemoveIfExists(s.ServerPath(sharedFile)), pgnode.RemoveIfExists(s.DataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
-	return errors.Join(removeIfExists(s.dataPath(lastStartFile), s.dataPath(archiversFile), s.dataPath(originFile), s.dataPath(holeFile)), s.tools.write(s.dataPath(archivedFile), markText(cluster.Position{})),
-		s.tools.write(s.dataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
+	return errors.Join(pgnode.RemoveIfExists(s.DataPath(lastStartFile), s.DataPath(archiversFile), s.DataPath(originFile), s.DataPath(holeFile)), s.Tools.Write(s.DataPath(archivedFile), markText(cluster.Position{})),
+		s.Tools.Write(s.DataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 
 // adoptedPath exists from an adoption until the promotion. Meanwhile no other node can have a copy of that database.
-func (s *Server) adoptedPath() string { return s.serverPath("adopted") }
+func (s *Server) adoptedPath() string { return s.ServerPath("adopted") }
 
 // isAdopted is false once the operator has emptied the data directory.
 func (s *Server) isAdopted() bool {
-	return exists(s.adoptedPath()) && exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath())
+	return pgnode.Exists(s.adoptedPath()) && pgnode.Exists(s.DataPath(formatFile)) && !pgnode.Exists(s.unfinishedPath())
 }
 
 // keepAdopted comes before the server takes another's log or files, which can only be those of another cluster.
@@ -245,8 +247,8 @@ func (s *Server) keepAdopted() error {
 }
 
 func (s *Server) endAdoption() error {
-	if !exists(s.adoptedPath()) {
+	if !pgnode.Exists(s.adoptedPath()) {
 		return nil
 	}
-	return errors.Join(os.Remove(s.adoptedPath()), syncDir(s.serverPath("")))
+	return errors.Join(os.Remove(s.adoptedPath()), pgnode.SyncDir(s.ServerPath("")))
 }

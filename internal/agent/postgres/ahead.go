@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -31,7 +32,7 @@ type pageCheck struct {
 	Proof    string             `json:",omitempty"` // a file that is ahead, and known to be a table's
 }
 
-func (s *Server) pageCheckPath() string { return s.serverPath("pages") }
+func (s *Server) pageCheckPath() string { return s.ServerPath("pages") }
 
 func (s *Server) readPageCheck() (c pageCheck, due bool) {
 	text, err := os.ReadFile(s.pageCheckPath())
@@ -40,7 +41,7 @@ func (s *Server) readPageCheck() (c pageCheck, due bool) {
 
 func (s *Server) writePageCheck(c pageCheck) error {
 	text, _ := json.Marshal(c) // it has only numbers and text
-	return s.tools.write(s.pageCheckPath(), text)
+	return s.Tools.Write(s.pageCheckPath(), text)
 }
 
 // planPageCheck chooses the files before replay changes their times.
@@ -52,10 +53,12 @@ func (l *ownLog) planPageCheck(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied, Cut: loggate.LastTruncation(l.opts.DataDir)})
+	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied, Cut: loggate.LastTruncation(l.Opts.DataDir)})
 }
 
-func (s *Server) forgetTruncation() error { return removeIfExists(s.dataPath(loggate.TruncationNote)) }
+func (s *Server) forgetTruncation() error {
+	return pgnode.RemoveIfExists(s.DataPath(loggate.TruncationNote))
+}
 
 // pagesAhead is Ahead and Torn of cluster.Settled, for a detached server whose log ends there.
 func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster.LSN, torn string, err error) {
@@ -72,7 +75,7 @@ func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster
 			logged[name] = end + 1 // at least
 		}
 		// On a later timeline the note's position would mean nothing.
-		if err := cmp.Or(s.forgetTruncation(), syncDir(s.opts.DataDir)); err != nil {
+		if err := cmp.Or(s.forgetTruncation(), pgnode.SyncDir(s.Opts.DataDir)); err != nil {
 			return 0, "", err
 		}
 		cut := c.Cut
@@ -84,12 +87,12 @@ func (s *Server) pagesAhead(ctx context.Context, end cluster.LSN) (ahead cluster
 	case ctx.Err() != nil:
 		return 0, "", ctx.Err()
 	case c.Ahead <= end:
-		return 0, "", removeIfExists(s.pageCheckPath())
+		return 0, "", pgnode.RemoveIfExists(s.pageCheckPath())
 	case c.Proof != "":
 		torn = fmt.Sprintf("%s has a change that its pg_wal has lost; put back a newer pg_wal or restore a backup, "+
 			"or accept damaged tables by deleting %s and restarting its agent", c.Proof, s.pageCheckPath())
 	}
-	s.opts.Log.Warn("some tables are ahead of the log, whose disk must have come back old", "tables", c.Ahead.String(), "log", end.String())
+	s.Opts.Log.Warn("some tables are ahead of the log, whose disk must have come back old", "tables", c.Ahead.String(), "log", end.String())
 	return c.Ahead, torn, s.writePageCheck(c)
 }
 
@@ -114,14 +117,14 @@ func (s *Server) newestInUse(ctx context.Context, newest map[string]cluster.LSN)
 // relationKind is the relkind of the relation that has that file, or empty if none has.
 func (s *Server) relationKind(ctx context.Context, name string) (kind string, err error) {
 	database, file, _ := strings.Cut(parseRelationFile(name).relation, "/")
-	path, config := strings.Split(name, "/"), s.admin.Copy()
+	path, config := strings.Split(name, "/"), s.Login.Copy()
 	tablespace := cmp.Or(map[string]string{"base": "1663", "global": "1664"}[path[0]], path[1])
 	if path[0] != "global" {
-		err := once(ctx, s.admin, fmt.Sprintf("select coalesce((select datname from pg_database where oid = %s), '')", database), &config.Database)
+		err := pgnode.Once(ctx, s.Login, fmt.Sprintf("select coalesce((select datname from pg_database where oid = %s), '')", database), &config.Database)
 		if err != nil || config.Database == "" {
 			return "", err
 		}
 	}
-	err = once(ctx, config, fmt.Sprintf("select coalesce((select relkind::text from pg_class where oid = pg_filenode_relation(%s, %s)), '')", tablespace, file), &kind)
+	err = pgnode.Once(ctx, config, fmt.Sprintf("select coalesce((select relkind::text from pg_class where oid = pg_filenode_relation(%s, %s)), '')", tablespace, file), &kind)
 	return kind, err
 }

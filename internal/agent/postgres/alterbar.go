@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // Without a gate, a primary would answer a direct ALTER SYSTEM before any standby had it. So a file that the server may not
@@ -39,10 +40,10 @@ func (s *Server) PermitAlterSystem() error {
 
 func (s *Server) liftBar() error {
 	s.bar.stands.Store(false)
-	if info, err := os.Stat(s.dataPath(loggate.NewSettings)); err != nil || info.Mode()&0o200 != 0 {
+	if info, err := os.Stat(s.DataPath(loggate.NewSettings)); err != nil || info.Mode()&0o200 != 0 {
 		return nil //nolint:nilerr // there is no bar, but perhaps a statement's file
 	}
-	return removeIfExists(s.dataPath(loggate.NewSettings))
+	return pgnode.RemoveIfExists(s.DataPath(loggate.NewSettings))
 }
 
 // EndAlterSystem gives a permit back.
@@ -67,10 +68,7 @@ func (s *Server) tendBar() {
 
 // setBar never touches a file that exists, since a statement may be about to rename it. The caller holds the lock.
 func (s *Server) setBar() {
-	s.mu.Lock()
-	leads := s.epoch != 0
-	s.mu.Unlock()
-	if s.bar.expire(); !leads || s.opts.Carry == nil || len(s.bar.permits) > 0 {
+	if s.bar.expire(); s.Leads() == 0 || s.Opts.Carry == nil || len(s.bar.permits) > 0 {
 		return
 	}
 	if !s.LacksGate() { // a look at the gate may have failed earlier
@@ -78,13 +76,13 @@ func (s *Server) setBar() {
 		return
 	}
 	s.bar.stands.Store(true)
-	path := s.dataPath(loggate.NewSettings)
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, barMode&s.tools.fileMode(path))
+	path := s.DataPath(loggate.NewSettings)
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, barMode&s.Tools.FileMode(path))
 	if err == nil {
-		err = errors.Join(file.Close(), s.tools.own(path))
+		err = errors.Join(file.Close(), s.Tools.Own(path))
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
-		s.opts.Log.Debug("cannot bar a direct ALTER SYSTEM", "error", err) // the server could hardly write one either
+		s.Opts.Log.Debug("cannot bar a direct ALTER SYSTEM", "error", err) // the server could hardly write one either
 	}
 }
 
@@ -92,5 +90,5 @@ func (s *Server) setBar() {
 func (s *Server) clearBar() error {
 	s.bar.mu.Lock()
 	defer s.bar.mu.Unlock()
-	return removeIfExists(s.dataPath(loggate.NewSettings))
+	return pgnode.RemoveIfExists(s.DataPath(loggate.NewSettings))
 }

@@ -28,9 +28,9 @@ func (s *Server) anchorRole(ctx context.Context, instance string) error {
 		return nil
 	}
 	var anchored bool
-	err := k.conn.row(ctx, anchoredQuery, &anchored)
+	err := k.conn.Row(ctx, anchoredQuery, &anchored)
 	if err == nil && !anchored {
-		err = k.conn.exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; "+anchor)
+		err = k.conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; "+anchor)
 	}
 	if err == nil {
 		k.anchoredIn = instance

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -42,7 +43,7 @@ func (a archiving) floor(at cluster.LSN) cluster.LSN { return at - at%cluster.LS
 // archiveKeeper is the state of the work on the archive that Status starts.
 type archiveKeeper struct {
 	work     sync.Mutex // guards all but the last fields
-	conn     session
+	conn     pgnode.Session
 	instance string
 	mark     cluster.Position
 	known    bool            // there is a mark
@@ -86,7 +87,7 @@ func (k *archiveKeeper) fault() string {
 func (k *archiveKeeper) close() {
 	if k.work.TryLock() {
 		defer k.work.Unlock()
-		k.conn.close()
+		k.conn.Close()
 	}
 }
 
@@ -95,7 +96,7 @@ func markText(mark cluster.Position) []byte {
 }
 
 func (s *Server) readMark() (mark cluster.Position, known bool) {
-	text, _ := os.ReadFile(s.dataPath(archivedFile)) // an earlier release wrote none
+	text, _ := os.ReadFile(s.DataPath(archivedFile)) // an earlier release wrote none
 	_, err := fmt.Sscanf(string(text), "%X %X\n", &mark.Epoch, &mark.LSN)
 	return mark, err == nil
 }
@@ -114,8 +115,8 @@ func (s *Server) tendArchive(status *cluster.Status, instance string, standby bo
 	go func() {
 		defer k.work.Unlock()
 		if err := s.keepArchive(context.Background(), seen, instance, standby, a); err != nil && instance == s.Instance() {
-			s.opts.Log.Warn("cannot look after the archive", "error", err)
-			time.Sleep(slotRetry)
+			s.Opts.Log.Warn("cannot look after the archive", "error", err)
+			time.Sleep(pgnode.RetryPause)
 		}
 	}()
 }
@@ -125,14 +126,14 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	if instance != k.instance {
 		k.instance, k.history, k.kept, k.keptAt, k.noted, k.refusals = instance, nil, 0, time.Time{}, 0, refusals{}
 		k.mark, k.known = s.readMark()
-		k.archives, k.hole, k.backlog, k.note = exists(s.dataPath(archiversFile)), s.readHole(), backlog{}, ""
+		k.archives, k.hole, k.backlog, k.note = pgnode.Exists(s.DataPath(archiversFile)), s.readHole(), backlog{}, ""
 		k.isNew = !k.archives
 		k.mu.Lock()
 		k.published, k.problem, k.dispute = cluster.Position{}, "", ""
 		k.mu.Unlock()
 	}
 	mark, hole, owed := k.mark, k.hole, a.mode != "off" || k.archives
-	switch beat := s.opts.Leader(); {
+	switch beat := s.Opts.Leader(); {
 	case !standby && a.mode == "off":
 		if !owed { // or else the next primary that archives has to make up for this one
 			mark = cluster.Position{Epoch: status.Flushed.Epoch, LSN: a.floor(status.Flushed.LSN)}
@@ -187,7 +188,7 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 
 func (s *Server) noteArchive(owed bool) (err error) {
 	if k := &s.archive; owed && !k.archives {
-		err = s.tools.write(s.dataPath(archiversFile), []byte("This cluster has had an archive.\n"))
+		err = s.Tools.Write(s.DataPath(archiversFile), []byte("This cluster has had an archive.\n"))
 		k.archives = err == nil
 	}
 	return err
@@ -201,9 +202,9 @@ func (s *Server) saveMark(mark cluster.Position) error {
 	}
 	if k.mark = mark; !k.known {
 		k.known = true
-		return s.tools.write(s.dataPath(archivedFile), markText(mark))
+		return s.Tools.Write(s.DataPath(archivedFile), markText(mark))
 	}
-	file, err := os.OpenFile(s.dataPath(archivedFile), os.O_WRONLY, 0)
+	file, err := os.OpenFile(s.DataPath(archivedFile), os.O_WRONLY, 0)
 	if err != nil {
 		k.known = false
 		return err
@@ -222,15 +223,15 @@ func (s *Server) keepLog(ctx context.Context, a archiving) error {
 			return err
 		}
 	}
-	if !k.keptAt.IsZero() && (a.mode == "off" || k.kept == k.mark.LSN || time.Since(k.keptAt) < slotRetry) {
+	if !k.keptAt.IsZero() && (a.mode == "off" || k.kept == k.mark.LSN || time.Since(k.keptAt) < pgnode.RetryPause) {
 		return nil
 	}
 	k.keptAt = time.Now()
 	if a.mode == "off" {
-		return k.conn.exec(ctx, `select pg_drop_replication_slot(slot_name) `+named)
+		return k.conn.Exec(ctx, `select pg_drop_replication_slot(slot_name) `+named)
 	}
 	k.kept = k.mark.LSN
-	return k.conn.exec(ctx, `select pg_drop_replication_slot(slot_name) `+named+` and (restart_lsn is null or wal_status = 'lost');
+	return k.conn.Exec(ctx, `select pg_drop_replication_slot(slot_name) `+named+` and (restart_lsn is null or wal_status = 'lost');
 		select pg_create_physical_replication_slot('`+archiveSlot+`', true) where not exists (select `+named+`);
 		select pg_replication_slot_advance(slot_name, goal) from (select slot_name, restart_lsn,
 			least('`+k.mark.LSN.String()+`', case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end) goal `+named+`) slot
@@ -241,15 +242,15 @@ func (s *Server) keepLog(ctx context.Context, a archiving) error {
 const ready, done = ".ready", ".done"
 
 func (s *Server) statusPath(name, status string) string {
-	return s.dataPath("pg_wal", "archive_status", name+status)
+	return s.DataPath("pg_wal", "archive_status", name+status)
 }
 
 func (s *Server) addStatus(name, status string) error {
 	path := s.statusPath(name, status)
-	if exists(path) {
+	if pgnode.Exists(path) {
 		return nil
 	}
-	return errors.Join(os.WriteFile(path, nil, s.tools.fileMode(path)), s.tools.own(path))
+	return errors.Join(os.WriteFile(path, nil, s.Tools.FileMode(path)), s.Tools.Own(path))
 }
 
 // setStatus takes "" for none, with which the server keeps the file and does not archive it yet.
@@ -260,7 +261,7 @@ func (s *Server) setStatus(name, status string) error {
 	}
 	for _, other := range []string{done, ready} {
 		if other != status && err == nil {
-			err = removeIfExists(s.statusPath(name, other))
+			err = pgnode.RemoveIfExists(s.statusPath(name, other))
 		}
 	}
 	return err
@@ -283,7 +284,7 @@ func ArchivedName(history cluster.History, at cluster.LSN, segmentSize uint64) s
 
 // isArchived must be asked only of a segment that is complete.
 func (s *Server) isArchived(name string) bool {
-	return exists(s.statusPath(name, done)) || !exists(s.dataPath("pg_wal", name))
+	return pgnode.Exists(s.statusPath(name, done)) || !pgnode.Exists(s.DataPath("pg_wal", name))
 }
 
 func (s *Server) advanceMark(mark, flushed cluster.Position, a archiving) cluster.Position {
@@ -352,7 +353,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	owed, missing := map[string]bool{}, []segment{}
 	for at := mark.LSN; at < fork; at += cluster.LSN(a.segmentSize) {
 		name := s.segmentName(history, at, a)
-		if owed[name] = true; !exists(s.dataPath("pg_wal", name)) {
+		if owed[name] = true; !pgnode.Exists(s.DataPath("pg_wal", name)) {
 			missing = append(missing, segment{name, at, at + cluster.LSN(a.segmentSize)})
 		} else if distrust || k.mark.Epoch > 0 || !s.isArchived(name) { // but not what came with a copy
 			err = errors.Join(err, s.setStatus(name, ready))

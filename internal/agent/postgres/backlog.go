@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -31,12 +32,12 @@ type backlog struct {
 // fetchBacklog asks the other members for it, until it gives up.
 func (s *Server) fetchBacklog(ctx context.Context) error {
 	b := &s.archive.backlog
-	if len(b.missing) == 0 || time.Since(b.triedAt) < slotRetry {
+	if len(b.missing) == 0 || time.Since(b.triedAt) < pgnode.RetryPause {
 		return nil
 	}
-	for _, addr := range s.opts.Peers() {
-		if config, err := s.connConfig(addr); err == nil && len(b.missing) > 0 {
-			b.missing = s.fetchFrom(ctx, &session{config: config}, b.missing)
+	for _, addr := range s.Opts.Peers() {
+		if config, err := s.ConnConfig(addr); err == nil && len(b.missing) > 0 {
+			b.missing = s.fetchFrom(ctx, &pgnode.Session{Config: config}, b.missing)
 		}
 	}
 	b.triedAt, s.archive.refusals.wake = time.Now(), true
@@ -48,7 +49,7 @@ func (s *Server) fetchBacklog(ctx context.Context) error {
 		return err
 	}
 	b.missing = nil
-	s.opts.Log.Error("no server that answers has log that the archive lacks; take a new base backup", "first", wanted[0].name, "last", s.archive.hole)
+	s.Opts.Log.Error("no server that answers has log that the archive lacks; take a new base backup", "first", wanted[0].name, "last", s.archive.hole)
 	return nil
 }
 
@@ -56,12 +57,12 @@ func (s *Server) fetchBacklog(ctx context.Context) error {
 const segmentQuery = `select case when pg_last_wal_replay_lsn() >= '%s' then pg_read_binary_file('pg_wal/%s', 0, %d, true) end`
 
 // fetchFrom returns those that are still missing.
-func (s *Server) fetchFrom(ctx context.Context, peer *session, wanted []segment) (missing []segment) {
-	defer peer.close()
+func (s *Server) fetchFrom(ctx context.Context, peer *pgnode.Session, wanted []segment) (missing []segment) {
+	defer peer.Close()
 	var names []string
-	listing, cancel := context.WithTimeout(ctx, dropPatience)
+	listing, cancel := context.WithTimeout(ctx, pgnode.Patience)
 	defer cancel()
-	if peer.row(listing, "select array_agg(name) from pg_ls_waldir()", &names) != nil {
+	if peer.Row(listing, "select array_agg(name) from pg_ls_waldir()", &names) != nil {
 		return wanted
 	}
 	slices.Sort(names)
@@ -71,12 +72,12 @@ func (s *Server) fetchFrom(ctx context.Context, peer *session, wanted []segment)
 			continue
 		}
 		var content []byte
-		attempt, cancel := context.WithTimeout(ctx, dropPatience)
-		err := peer.row(attempt, fmt.Sprintf(segmentQuery, seg.end, seg.name, seg.end-seg.start), &content)
+		attempt, cancel := context.WithTimeout(ctx, pgnode.Patience)
+		err := peer.Row(attempt, fmt.Sprintf(segmentQuery, seg.end, seg.name, seg.end-seg.start), &content)
 		if cancel(); err != nil {
 			return append(missing, wanted[i:]...)
 		}
-		if content == nil || errors.Join(s.setStatus(seg.name, ""), s.tools.write(s.dataPath("pg_wal", seg.name), content), s.setStatus(seg.name, ready)) != nil {
+		if content == nil || errors.Join(s.setStatus(seg.name, ""), s.Tools.Write(s.DataPath("pg_wal", seg.name), content), s.setStatus(seg.name, ready)) != nil {
 			missing = append(missing, seg)
 		}
 	}

@@ -17,12 +17,12 @@ select array_agg(pid) filter (where wait_event_type = 'IO' and lower(wait_event)
 
 // findCauses asks why the log waits, but only while it does.
 func (s *Server) findCauses(ctx context.Context, status *cluster.Status, standby, unflushed bool) error {
-	if stands := unflushed && status.Flushed.LSN == s.flusher.at; !stands && !s.opts.WantsCauses() {
+	if stands := unflushed && status.Flushed.LSN == s.flusher.at; !stands && !s.Opts.WantsCauses() {
 		return nil
 	}
 	var writers, streamers []int
 	var checkpoint bool
-	if err := s.status.row(ctx, causesQuery, &writers, &streamers, &checkpoint); err != nil {
+	if err := s.status.Row(ctx, causesQuery, &writers, &streamers, &checkpoint); err != nil {
 		return err
 	}
 	status.Syncing = len(writers) > 0

@@ -19,7 +19,7 @@ import (
 
 // isClosed reports whether the server started closed and has not opened since.
 func (s *Server) isClosed() bool {
-	s.closed = s.closed && !s.takesConnections()
+	s.closed = s.closed && !s.TakesConnections()
 	return s.closed
 }
 
@@ -34,9 +34,9 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 		if !s.isClosed() {
 			return s.settle(ctx)
 		}
-		before, beforeErr := s.controlData(ctx)
-		stopErr := s.process.Shutdown(ctx, syscall.SIGINT, shutdownPatience)
-		after, afterErr := s.controlData(ctx)
+		before, beforeErr := s.ControlData(ctx)
+		stopErr := s.Process.Shutdown(ctx, syscall.SIGINT, shutdownPatience)
+		after, afterErr := s.ControlData(ctx)
 		if err := errors.Join(beforeErr, stopErr, afterErr); err != nil {
 			return cluster.Settled{}, err
 		}
@@ -50,21 +50,21 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 		if err != nil {
 			return cluster.Settled{}, err
 		}
-		at := cluster.Position{Epoch: after.number("Min recovery ending loc's timeline"), LSN: end}
-		if _, err := s.capTornRecord(at, after.number("Bytes per WAL segment")); err != nil {
+		at := cluster.Position{Epoch: after.Number("Min recovery ending loc's timeline"), LSN: end}
+		if _, err := s.capTornRecord(at, after.Number("Bytes per WAL segment")); err != nil {
 			return cluster.Settled{}, err
 		}
 		if err := s.Start(ctx); err != nil {
 			return cluster.Settled{}, err
 		}
-		s.settled, s.segmentSize, s.startup = &at, after.number("Bytes per WAL segment"), 0
+		s.settled, s.segmentSize, s.startup = &at, after.Number("Bytes per WAL segment"), 0
 		return cluster.Settled{Position: at, System: after["Database system identifier"], Undelayed: s.setDelay(ctx) == "0"}, nil
 	}
 }
 
 // setDelay is the recovery_min_apply_delay of the settings files, or empty if they cannot be read.
 func (s *Server) setDelay(ctx context.Context) string {
-	delay, err := engine.Output(s.tools.command(ctx, "postgres", append([]string{"-C", "recovery_min_apply_delay"}, s.serverArgs()...)...))
+	delay, err := engine.Output(s.Tools.Command(ctx, "postgres", append([]string{"-C", "recovery_min_apply_delay"}, s.serverArgs()...)...))
 	if err != nil {
 		return ""
 	}
@@ -73,12 +73,12 @@ func (s *Server) setDelay(ctx context.Context) string {
 
 // promoteClosed does what pg_ctl does.
 func (s *Server) promoteClosed(ctx context.Context, r role) error {
-	if err := errors.Join(s.writeRole(r), s.reload(), s.tools.writeQuickly(s.dataPath("promote"), "")); err != nil {
+	if err := errors.Join(s.writeRole(r), s.Reload(), s.Tools.WriteQuickly(s.DataPath("promote"), "")); err != nil {
 		return err
 	}
-	if err := s.process.Signal(syscall.SIGUSR1); err != nil {
+	if err := s.Process.Signal(syscall.SIGUSR1); err != nil {
 		return err
 	}
 	// A reload is the only way to wake its WAL summarizer; see endRecovery.
-	return s.awaitStart(ctx, func() (bool, error) { return !s.isClosed(), s.reload() })
+	return s.awaitStart(ctx, func() (bool, error) { return !s.isClosed(), s.Reload() })
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -48,7 +49,7 @@ func (s *Server) sortsOtherwise(ctx context.Context) (otherwise bool) {
 	otherwise = heard && k.profile.collations.Difference(k.leader.Collations) != ""
 	k.mu.Unlock()
 	if !heard && !s.isClosed() {
-		_ = s.ops.row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
+		_ = s.ops.Row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
 	}
 	return otherwise
 }
@@ -62,11 +63,11 @@ const outdatedQuery = `select coalesce(
 // OutdatedCollation names one that is in use and has another version than the catalog has recorded, or returns "".
 func OutdatedCollation(ctx context.Context, admin *pgx.ConnConfig) (name string, err error) {
 	var databases []string
-	err = once(ctx, admin, "select array_agg(datname::text) from pg_database where datallowconn and datconnlimit <> -2", &databases)
+	err = pgnode.Once(ctx, admin, "select array_agg(datname::text) from pg_database where datallowconn and datconnlimit <> -2", &databases)
 	for i := 0; i < len(databases) && name == "" && err == nil; i++ {
 		config := admin.Copy()
 		config.Database = databases[i]
-		err = once(ctx, config, outdatedQuery, &name)
+		err = pgnode.Once(ctx, config, outdatedQuery, &name)
 	}
 	return name, err
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"holdfast/internal/agent/postgres/pgconf"
 )
 
 // A setting on a server's command line may be one that its applications rely on, or one for a last look at the data.
@@ -26,16 +28,16 @@ func commandLineSettings(line string) (names []string) {
 			continue
 		}
 		if name, _, isSetting := strings.Cut(arg, "="); isSetting {
-			names = append(names, foldName(strings.ReplaceAll(name, "-", "_")))
+			names = append(names, pgconf.FoldName(strings.ReplaceAll(name, "-", "_")))
 		}
 	}
 	return names
 }
 
 func (s *Server) checkCommandLine(ctx context.Context) error {
-	line, _ := os.ReadFile(s.dataPath(lastStartFile)) // it need not exist
+	line, _ := os.ReadFile(s.DataPath(lastStartFile)) // it need not exist
 	names := slices.DeleteFunc(commandLineSettings(string(line)), func(name string) bool {
-		_, chosen := s.opts.Settings[name]
+		_, chosen := s.Opts.Settings[name]
 		return chosen || name == "config_file"
 	})
 	if len(names) == 0 || !s.ranOutside() {
@@ -50,9 +52,9 @@ func (s *Server) checkCommandLine(ctx context.Context) error {
 		s.answerNames = strings.Fields(answers[0])
 	}
 	release := profile{known: s.answerNames}
-	if names = slices.DeleteFunc(names, func(name string) bool { return !release.bearsOnAnswers(name) || isReserved(name) }); len(names) == 0 {
+	if names = slices.DeleteFunc(names, func(name string) bool { return !release.bearsOnAnswers(name) || pgconf.IsReserved(name) }); len(names) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s last ran with %s on its command line, and the agent cannot tell whether its applications rely on that; "+
-		"put the values that the cluster is to have in agent.settings", s.opts.DataDir, strings.Join(names, ", "))
+		"put the values that the cluster is to have in agent.settings", s.Opts.DataDir, strings.Join(names, ", "))
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -20,7 +22,6 @@ import (
 // with the primary. So the agent names just that many, and swaps one that falls behind for another.
 
 const (
-	awaitedSlots = "synchronized_standby_slots"
 	// noStandby is no slot's name, so the senders wait.
 	noStandby = "holdfast_awaits_a_quorum"
 	// swapAfter is how far behind the quorum a standby may be. It is up to twice that before it is swapped.
@@ -28,7 +29,7 @@ const (
 
 	// Only a standby that has been told of this epoch has a priority. Another may claim to have log that is of an older one.
 	votersQuery = `select coalesce(substring(current_setting('synchronous_standby_names') from '^ANY (\d+)')::int, 0),
-  string_to_array(current_setting('` + awaitedSlots + `'), ','),
+  string_to_array(current_setting('` + pgconf.AwaitedSlots + `'), ','),
   (select json_object_agg(slot_name, (flush_lsn - '0/0')::int8) from pg_stat_get_wal_senders() join pg_replication_slots on active_pid = pid
     where starts_with(slot_name, '` + slotPrefix + `') and state = 'streaming' and sync_priority > 0 and restart_lsn <= pg_current_wal_flush_lsn() and flush_lsn is not null)`
 )
@@ -56,7 +57,7 @@ func (c *standbyChooser) choose(now time.Time, need int, present []string, flush
 	return best
 }
 
-func (s *Server) chooseStandbys(ctx context.Context, conn *session, c *standbyChooser) error {
+func (s *Server) chooseStandbys(ctx context.Context, conn *pgnode.Session, c *standbyChooser) error {
 	if err := s.failover.lock(ctx); err != nil {
 		return err
 	}
@@ -64,11 +65,11 @@ func (s *Server) chooseStandbys(ctx context.Context, conn *session, c *standbyCh
 	var need int
 	var present []string
 	var flushed map[string]cluster.LSN
-	if err := conn.row(ctx, votersQuery, &need, &present, &flushed); err != nil {
+	if err := conn.Row(ctx, votersQuery, &need, &present, &flushed); err != nil {
 		return err
 	}
 	if chosen := c.choose(time.Now(), need, present, flushed); !slices.Equal(chosen, present) {
-		return s.setSlotSetting(awaitedSlots, new(strings.Join(chosen, ",")))
+		return s.setSlotSetting(pgconf.AwaitedSlots, new(strings.Join(chosen, ",")))
 	}
 	return nil
 }
@@ -80,7 +81,7 @@ func (s *Server) withoutChosenStandbys(ctx context.Context, change func() error)
 	}
 	defer s.failover.mu.Unlock()
 	if s.carriesSlots() {
-		if err := s.setSlotSetting(awaitedSlots, new(noStandby)); err != nil {
+		if err := s.setSlotSetting(pgconf.AwaitedSlots, new(noStandby)); err != nil {
 			return err
 		}
 	}
@@ -89,18 +90,18 @@ func (s *Server) withoutChosenStandbys(ctx context.Context, change func() error)
 
 // holdConsumers has the gate do so from now on, and after any restart.
 func (s *Server) holdConsumers() error {
-	dir := s.dataPath(loggate.Consumers)
-	if exists(dir) {
+	dir := s.DataPath(loggate.Consumers)
+	if pgnode.Exists(dir) {
 		return nil
 	}
 	draft := dir + ".new"
-	return cmp.Or(os.MkdirAll(draft, 0o700), s.tools.own(draft), os.Rename(draft, dir), syncDir(s.opts.DataDir))
+	return cmp.Or(os.MkdirAll(draft, 0o700), s.Tools.Own(draft), os.Rename(draft, dir), pgnode.SyncDir(s.Opts.DataDir))
 }
 
 // stopHoldingConsumers is for a server that has no failover slot and lists none. The quorum must know that first.
-func (s *Server) stopHoldingConsumers(ctx context.Context, conn *session, standby bool) error {
-	dir := s.dataPath(loggate.Consumers)
-	if !exists(dir) {
+func (s *Server) stopHoldingConsumers(ctx context.Context, conn *pgnode.Session, standby bool) error {
+	dir := s.DataPath(loggate.Consumers)
+	if !pgnode.Exists(dir) {
 		return nil
 	}
 	if !standby {
@@ -113,7 +114,7 @@ func (s *Server) stopHoldingConsumers(ctx context.Context, conn *session, standb
 	}
 	defer s.failover.mu.Unlock()
 	var some bool
-	if err := conn.row(ctx, slotStateQuery, nil, nil, &some); some || err != nil {
+	if err := conn.Row(ctx, slotStateQuery, nil, nil, &some); some || err != nil {
 		return err
 	}
 	if err := os.RemoveAll(dir); !errors.Is(err, syscall.ENOTEMPTY) { // another has just come, and goes next time
@@ -123,7 +124,7 @@ func (s *Server) stopHoldingConsumers(ctx context.Context, conn *session, standb
 }
 
 func (s *Server) heldConsumers() []fs.DirEntry {
-	held, _ := os.ReadDir(s.dataPath(loggate.Consumers)) // there need be no such directory
+	held, _ := os.ReadDir(s.DataPath(loggate.Consumers)) // there need be no such directory
 	return held
 }
 
@@ -142,26 +143,26 @@ func (s *Server) admitConsumers(ctx context.Context) {
 		err := s.commitBarrier(ctx)
 		for _, consumer := range held {
 			if err == nil {
-				err = removeIfExists(s.dataPath(loggate.Consumers, consumer.Name()))
+				err = pgnode.RemoveIfExists(s.DataPath(loggate.Consumers, consumer.Name()))
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			s.opts.Log.Warn("a logical slot's consumer has to wait", "error", err)
-			time.Sleep(slotRetry)
+			s.Opts.Log.Warn("a logical slot's consumer has to wait", "error", err)
+			time.Sleep(pgnode.RetryPause)
 		}
 	}()
 }
 
 // turnConsumersAway is for a former primary. As a standby it would send them the end of its log, which the quorum may lack.
-func (s *Server) turnConsumersAway(ctx context.Context, conn *session) error {
+func (s *Server) turnConsumersAway(ctx context.Context, conn *pgnode.Session) error {
 	for _, consumer := range s.heldConsumers() {
 		pid, slot, _ := strings.Cut(consumer.Name(), ".")
 		var standby bool
-		if err := conn.row(ctx, `select pg_is_in_recovery(), count(pg_terminate_backend(pid)) from pg_stat_get_wal_senders(), pg_replication_slots
-			where failover and pid::text = `+literal(pid)+` and slot_name = `+literal(slot), &standby, nil); err != nil || !standby {
+		if err := conn.Row(ctx, `select pg_is_in_recovery(), count(pg_terminate_backend(pid)) from pg_stat_get_wal_senders(), pg_replication_slots
+			where failover and pid::text = `+pgconf.Literal(pid)+` and slot_name = `+pgconf.Literal(slot), &standby, nil); err != nil || !standby {
 			return err
 		}
-		if err := removeIfExists(s.dataPath(loggate.Consumers, consumer.Name())); err != nil {
+		if err := pgnode.RemoveIfExists(s.DataPath(loggate.Consumers, consumer.Name())); err != nil {
 			return err
 		}
 	}

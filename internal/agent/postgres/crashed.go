@@ -15,6 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -39,7 +40,7 @@ type crashNote struct {
 
 // readCrash gives an empty note for one that is damaged, by which every file differs.
 func (s *Server) readCrash() (c crashNote, crashed bool) {
-	text, err := os.ReadFile(s.dataPath(crashFile))
+	text, err := os.ReadFile(s.DataPath(crashFile))
 	if json.Unmarshal(text, &c) != nil {
 		c = crashNote{Redo: endless}
 	}
@@ -48,7 +49,7 @@ func (s *Server) readCrash() (c crashNote, crashed bool) {
 
 func (s *Server) writeCrash(c crashNote) error {
 	text, _ := json.Marshal(c) // it has only numbers and text
-	return s.tools.write(s.dataPath(crashFile), text)
+	return s.Tools.Write(s.DataPath(crashFile), text)
 }
 
 func (l *ownLog) crash() crashNote {
@@ -78,7 +79,7 @@ func (s *Server) noteBeyond(newest map[string]cluster.LSN) error {
 }
 
 // Unchecked implements engine.Comparer.
-func (s *Server) Unchecked() bool { return exists(s.dataPath(crashFile)) }
+func (s *Server) Unchecked() bool { return pgnode.Exists(s.DataPath(crashFile)) }
 
 // LogIsWhole implements engine.Comparer.
 func (s *Server) LogIsWhole() bool {
@@ -87,7 +88,7 @@ func (s *Server) LogIsWhole() bool {
 }
 
 // forgetCrash need not be durable, since a note that comes back costs only another comparison.
-func (s *Server) forgetCrash() error { return removeIfExists(s.dataPath(crashFile)) }
+func (s *Server) forgetCrash() error { return pgnode.RemoveIfExists(s.DataPath(crashFile)) }
 
 // initFork ends the name of the file from which an unlogged relation starts afresh after a crash.
 const initFork = "_init"
@@ -95,9 +96,9 @@ const initFork = "_init"
 // relationFiles leaves out what cannot be read.
 func (s *Server) relationFiles() map[string]fs.FileInfo {
 	files := map[string]fs.FileInfo{}
-	for _, dir := range append(s.tablespaces("*"), s.dataPath("base"), s.dataPath("global")) {
+	for _, dir := range append(s.tablespaces("*"), s.DataPath("base"), s.DataPath("global")) {
 		_ = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, _ error) error {
-			if name, _ := filepath.Rel(s.opts.DataDir, path); parseRelationFile(strings.TrimSuffix(name, initFork)).relation != "" {
+			if name, _ := filepath.Rel(s.Opts.DataDir, path); parseRelationFile(strings.TrimSuffix(name, initFork)).relation != "" {
 				if info, err := entry.Info(); err == nil {
 					files[name] = info
 				}
@@ -147,7 +148,7 @@ func (s *Server) Compare(ctx context.Context, upstream cluster.Upstream) (differ
 	if err != nil {
 		return "", err
 	}
-	defer src.close()
+	defer src.Close()
 	if stopped && system != strconv.FormatUint(src.system, 10) {
 		return "", errors.New("it is another cluster's database")
 	}
@@ -164,7 +165,7 @@ func (s *Server) difference(ctx context.Context, c crashNote, src *source) (stri
 			return name + " has pages that are in no log", nil
 		}
 	}
-	theirs, err := src.relationSizes(ctx, s.tools.version)
+	theirs, err := src.relationSizes(ctx, s.Tools.Version)
 	if err != nil {
 		return "", err
 	}
@@ -177,7 +178,7 @@ func (s *Server) difference(ctx context.Context, c crashNote, src *source) (stri
 				return name + " is not the peer's", nil
 			}
 		case !isLogged(name, theirs) || ours[name] <= size:
-		case !shared || !isZeroFrom(s.dataPath(name), size): // a primary extends a file without a record
+		case !shared || !isZeroFrom(s.DataPath(name), size): // a primary extends a file without a record
 			return name + " has pages that the peer lacks", nil
 		}
 	}
@@ -230,7 +231,7 @@ select name, size from entries where not isdir`
 // relationSizes has other files of those directories too.
 func (src *source) relationSizes(ctx context.Context, version int) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	return sizes, src.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	return sizes, src.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		var name string
 		var size int64
 		rows, _ := conn.Query(ctx, sizesQuery, version) // the rows carry the error
@@ -264,7 +265,7 @@ func (src *source) firstOldPage(ctx context.Context, g gaps, redo cluster.LSN) (
 	}
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
-	err = src.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	err = src.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		var name string
 		var head []byte
 		rows, _ := conn.Query(ctx, headsQuery, g.names, g.from, g.to, src.pageSize, pageLSNSize) // the rows carry the error

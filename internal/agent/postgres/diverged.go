@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -31,7 +32,7 @@ func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) 
 	if len(names) == 0 {
 		return nil
 	}
-	dir := m.dataPath("pg_wal", divergedDir)
+	dir := m.DataPath("pg_wal", divergedDir)
 	if !m.resumed {
 		if err := os.RemoveAll(dir); err != nil {
 			return err
@@ -39,9 +40,9 @@ func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) 
 	}
 	err := m.makeDir(dir)
 	for _, name := range names {
-		if kept := m.dataPath("pg_wal", divergedDir, name); err == nil && !exists(kept) {
-			err = errors.Join(os.Rename(m.dataPath("pg_wal", name), kept), m.setStatus(name, ""))
+		if kept := m.DataPath("pg_wal", divergedDir, name); err == nil && !pgnode.Exists(kept) {
+			err = errors.Join(os.Rename(m.DataPath("pg_wal", name), kept), m.setStatus(name, ""))
 		}
 	}
-	return errors.Join(err, syncDir(dir))
+	return errors.Join(err, pgnode.SyncDir(dir))
 }

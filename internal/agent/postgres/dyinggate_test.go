@@ -40,7 +40,7 @@ func TestAServerThatDiesWithItsGateUnlistsNoSlot(t *testing.T) {
 	conn, relist := a.connect(), a.Relister()
 	testkit.Must(t, relist(a.ctx))
 
-	gate := loggate.Above(a.Process().PID())
+	gate := loggate.Above(a.Process.PID())
 	if gate == 0 {
 		t.Fatal("the server has no gate")
 	}

@@ -6,6 +6,9 @@ import (
 	"maps"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A server that somebody else promotes cannot be hushed, and its workers would pass over a table's rows before MendSlots has
@@ -30,11 +33,11 @@ func (sub subscription) HoldFromPromotion(ctx context.Context, config *pgx.ConnC
 	config.Database = sub.Database
 	maps.Copy(config.RuntimeParams, turnstileSettings)
 	config.RuntimeParams["client_connection_check_interval"] = "100" // the loop does not read its connection
-	share, bar := session{config: config}, session{config: config}
-	defer share.close()
-	defer bar.close()
-	if err := share.exec(ctx, fmt.Sprintf(shareSubscription, literal(sub.Name))); err != nil {
+	share, bar := pgnode.Session{Config: config}, pgnode.Session{Config: config}
+	defer share.Close()
+	defer bar.Close()
+	if err := share.Exec(ctx, fmt.Sprintf(shareSubscription, pgconf.Literal(sub.Name))); err != nil {
 		return err
 	}
-	return bar.exec(ctx, "do "+literal(fmt.Sprintf(barAtPromotion, literal(fmt.Sprintf(barSubscription, pgx.Identifier{sub.Name}.Sanitize())))))
+	return bar.Exec(ctx, "do "+pgconf.Literal(fmt.Sprintf(barAtPromotion, pgconf.Literal(fmt.Sprintf(barSubscription, pgx.Identifier{sub.Name}.Sanitize())))))
 }

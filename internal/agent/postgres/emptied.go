@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // TRUNCATE, DROP and a rewrite empty a relation's old file once their commit is flushed, and VACUUM once its own record is.
@@ -12,14 +14,14 @@ import (
 // emptiedFiles names a crashed primary's files that became empty after its log's last write, unless the log has made or truncated them.
 // Those of a relation whose end is in the log are among them, so only the catalog can tell, after replay.
 func (l *ownLog) emptiedFiles(ctx context.Context) ([]string, error) {
-	if exists(l.stampPath(l.opts.DataDir)) && l.stampOf(l.opts.DataDir) == 0 { // a copy has given the files new times
+	if pgnode.Exists(l.stampPath(l.Opts.DataDir)) && l.stampOf(l.Opts.DataDir) == 0 { // a copy has given the files new times
 		return nil, nil
 	}
 	sizes, emptied := l.relationSizes(), map[string]string{}
-	logged, checkpointed := l.lastWrite(), changedAt(l.dataPath("global", "pg_control"))
+	logged, checkpointed := l.lastWrite(), changedAt(l.DataPath("global", "pg_control"))
 	for name, size := range sizes {
 		if file := parseRelationFile(name); size == 0 && file.part == 0 && isLogged(name, sizes) {
-			if at := changedAt(l.dataPath(name)); at.After(checkpointed) && !at.Before(logged) {
+			if at := changedAt(l.DataPath(name)); at.After(checkpointed) && !at.Before(logged) {
 				emptied[file.relation] = name
 			}
 		}

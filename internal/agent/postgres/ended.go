@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-)
 
-// errBadData is the only kind of failed start that a new copy of the database may cure. It is reason to ask for one, and proves nothing.
-var errBadData = errors.New("the database is damaged")
+	"holdfast/internal/agent/postgres/pgnode"
+)
 
 // errEnded is a server that ended while it was starting.
 var errEnded = errors.New("the server ended as it started")
@@ -31,16 +30,16 @@ var plainLog = []string{
 
 // whyEnded has the server fail again with a plain log, since only its words say whether the data is to blame.
 func (s *Server) whyEnded(ctx context.Context, source string) error {
-	offset := s.process.LogSize()
-	err := s.process.Stop(ctx)
+	offset := s.Process.LogSize()
+	err := s.Process.Stop(ctx)
 	if err == nil {
 		err = s.launchWith(ctx, source, plainLog)
 	}
 	if !errors.Is(err, errEnded) {
-		return errors.Join(errEnded, err, s.process.Stop(ctx))
+		return errors.Join(errEnded, err, s.Process.Stop(ctx))
 	}
-	if log := clientMessage.ReplaceAll(s.process.LogSince(offset), nil); badDataMessage.Match(log) && !notDataMessage.Match(log) {
-		return fmt.Errorf("%w: %w", errBadData, s.process.Ended(offset))
+	if log := clientMessage.ReplaceAll(s.Process.LogSince(offset), nil); badDataMessage.Match(log) && !notDataMessage.Match(log) {
+		return fmt.Errorf("%w: %w", pgnode.ErrBadData, s.Process.Ended(offset))
 	}
-	return s.process.Ended(offset)
+	return s.Process.Ended(offset)
 }

@@ -19,27 +19,23 @@ const (
 )
 
 var (
-	Connect        = connect
-	FormatSettings = formatSettings
-	SlotName       = slotName
-	MendSlotsOnce  = mendSlots
+	SlotName      = slotName
+	MendSlotsOnce = mendSlots
 )
 
 func KeepTurnstile(duty context.Context, config *pgx.ConnConfig, database, name string) error {
 	return subscription{database, name}.keepTurnstile(context.WithoutCancel(duty), duty, config, &crowd{})
 }
 
-func (s *Server) Options() *engine.Options    { return &s.opts }
-func (s *Server) Process() *engine.Process    { return s.process }
-func (s *Server) DataPath(name string) string { return s.dataPath(name) }
+func (s *Server) Options() *engine.Options { return &s.Opts }
 
 func (s *Server) Command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	return s.tools.command(ctx, program, args...)
+	return s.Tools.Command(ctx, program, args...)
 }
 
-func (s *Server) Own(path string) error { return s.tools.own(path) }
+func (s *Server) Own(path string) error { return s.Tools.Own(path) }
 
-func (s *Server) Write(path string, content []byte) error { return s.tools.write(path, content) }
+func (s *Server) Write(path string, content []byte) error { return s.Tools.Write(path, content) }
 
 func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
 	return s.reaches(ctx, timeline, segmentSize)

@@ -15,6 +15,8 @@ import (
 
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/logicalslot"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -81,13 +83,8 @@ func (k *failoverKeeper) lock(ctx context.Context) (err error) {
 
 // carriesSlots is false of a server that an earlier release has started, whose gate holds no consumer.
 func (s *Server) carriesSlots() bool {
-	settings, _ := os.ReadFile(s.serverPath("postgresql.conf")) // it has been written at the start
-	return s.tools.hasFailoverSlots() && bytes.Contains(settings, []byte(slotSettings))
-}
-
-// hasFailoverSlots leaves out the releases in which parallel queries fail while synchronized_standby_slots names a missing slot.
-func (t tools) hasFailoverSlots() bool {
-	return t.version > 18 || t.version == 18 && t.minor >= 1 || t.version == 17 && t.minor >= 7
+	settings, _ := os.ReadFile(s.ServerPath("postgresql.conf")) // it has been written at the start
+	return s.Tools.HasFailoverSlots() && bytes.Contains(settings, []byte(slotSettings))
 }
 
 // tendFailoverSlots is Status's part.
@@ -100,10 +97,10 @@ func (s *Server) tendFailoverSlots(status *cluster.Status, instance string, stan
 		k.instance = instance
 		k.copies.Store(nil)
 		k.needless.Store(false)
-		k.hadGate.Store(loggate.Above(s.process.PID()) != 0)
+		k.hadGate.Store(loggate.Above(s.Process.PID()) != 0)
 		go s.watchFailoverSlots(ctx, instance)
 	}
-	if standby && !s.opts.ForReports {
+	if standby && !s.Opts.ForReports {
 		k.copies.Load().report(status)
 	}
 }
@@ -120,12 +117,12 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 		return
 	}
 	conn := s.listingSession()
-	defer conn.close()
+	defer conn.Close()
 	var chooser standbyChooser
 	copier := slotCopier{Server: s}
 	for logged := ""; instance == s.Instance(); {
 		var decodes, standby, some bool
-		pause, err := slotInterval, conn.row(ctx, slotStateQuery, &decodes, &standby, &some)
+		pause, err := pgnode.CheckInterval, conn.Row(ctx, slotStateQuery, &decodes, &standby, &some)
 		switch {
 		case err != nil:
 			err = nil // Status reports a server that does not answer
@@ -143,7 +140,7 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
-			s.opts.Log.Warn("cannot look after the failover slots", "error", err)
+			s.Opts.Log.Warn("cannot look after the failover slots", "error", err)
 		}
 		if wait.Sleep(ctx, pause) != nil {
 			return
@@ -152,19 +149,19 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 }
 
 // listingSession does not wait for the standbys. Whatever rests on the listing has a barrier of its own.
-func (s *Server) listingSession() *session {
-	conn := localSession(s.Admin())
-	conn.rescue = s.rescue
+func (s *Server) listingSession() *pgnode.Session {
+	conn := pgnode.LocalSession(s.Admin())
+	conn.Rescue = s.Rescue
 	return conn
 }
 
 // ListSlots implements engine.SlotCarrier.
 func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) {
-	if s.slotsWith("state") == nil && !exists(s.dataPath(loggate.Consumers)) || !s.carriesSlots() {
+	if s.slotsWith("state") == nil && !pgnode.Exists(s.DataPath(loggate.Consumers)) || !s.carriesSlots() {
 		return cluster.Slots{}, nil
 	}
 	conn := s.listingSession()
-	defer conn.close()
+	defer conn.Close()
 	if err := s.relist(ctx, conn); err != nil {
 		return cluster.Slots{}, err
 	}
@@ -173,17 +170,17 @@ func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) {
 }
 
 // relist brings a primary's listing up to date. It leaves the last epoch's for dropStaleSlots to go by.
-func (s *Server) relist(ctx context.Context, conn *session) error {
+func (s *Server) relist(ctx context.Context, conn *pgnode.Session) error {
 	if err := s.failover.lock(ctx); err != nil {
 		return err
 	}
 	defer s.failover.mu.Unlock()
-	epoch, _ := s.epochs()
+	epoch, _ := s.Epochs()
 	if epoch == 0 || s.failover.promoting.Load() || s.slotsWith(staleMark) != nil {
 		return nil
 	}
 	var names []string
-	if err := conn.row(ctx, "select array(select slot_name::text from "+failoverSlots+")", &names); err != nil {
+	if err := conn.Row(ctx, "select array(select slot_name::text from "+failoverSlots+")", &names); err != nil {
 		return err
 	}
 	known := s.slotsWith(listedMark)
@@ -198,7 +195,7 @@ func (s *Server) relist(ctx context.Context, conn *session) error {
 			return err
 		}
 	}
-	if err := conn.row(ctx, fmt.Sprintf(relistQuery, epoch, literal(strings.Join(known, " ")), some), &names, nil, nil); err != nil {
+	if err := conn.Row(ctx, fmt.Sprintf(relistQuery, epoch, pgconf.Literal(strings.Join(known, " ")), some), &names, nil, nil); err != nil {
 		return err
 	}
 	return s.changeMarks(seenMark, listedMark, slices.DeleteFunc(names, isKnown))
@@ -211,7 +208,7 @@ var errDying = errors.New("the server is ending with its gate")
 func (s *Server) holdsConsumers() (bool, error) {
 	if s.Ungated() == "" {
 		return true, nil
-	} else if s.failover.hadGate.Load() && loggate.Above(s.process.PID()) == 0 {
+	} else if s.failover.hadGate.Load() && loggate.Above(s.Process.PID()) == 0 {
 		return false, errDying
 	}
 	return false, nil
@@ -219,11 +216,11 @@ func (s *Server) holdsConsumers() (bool, error) {
 
 // inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.
 // An epoch lists them before it opens. A winner that died before that has let no consumer begin. A founding has no quorum to prove anything.
-func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []string, err error) {
+func (s *Server) inheritedSlots(ctx context.Context, conn *pgnode.Session) (names []string, err error) {
 	if !s.carriesSlots() {
 		return nil, nil
 	}
-	epoch, _ := s.epochs()
+	epoch, _ := s.Epochs()
 	history, err := s.readHistory(epoch)
 	if err != nil || len(history) < 2 {
 		return nil, err
@@ -234,7 +231,7 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []str
 	}
 	for _, slot := range state.has {
 		if last := history[len(history)-2].Epoch; slot.Epoch < last || cluster.Founds(last, epoch) {
-			if record, err := s.opts.Record(ctx); err != nil {
+			if record, err := s.Opts.Record(ctx); err != nil {
 				return nil, err
 			} else if slot.Epoch < record.Epoch || record.Epoch == 0 {
 				continue
@@ -245,34 +242,27 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *session) (names []str
 	return names, nil
 }
 
-// epochs returns the one that the server leads and the one that it follows. At least one is zero.
-func (s *Server) epochs() (leads, follows uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.epoch, s.following
-}
-
 // firstSlotSettings lets no consumer read anything after a promotion, until chooseStandbys has run.
 func (s *Server) firstSlotSettings() string {
-	if !s.tools.hasFailoverSlots() {
+	if !s.Tools.HasFailoverSlots() {
 		return ""
 	}
-	return formatSettings(map[string]string{awaitedSlots: noStandby, "sync_replication_slots": "off"})
+	return pgconf.Format(map[string]string{pgconf.AwaitedSlots: noStandby, "sync_replication_slots": "off"})
 }
 
 // setSlotSetting removes it if value is nil. The caller holds the keeper's lock.
 func (s *Server) setSlotSetting(name string, value *string) error {
-	text, err := os.ReadFile(s.serverPath(slotSettings))
+	text, err := os.ReadFile(s.ServerPath(slotSettings))
 	if err != nil {
 		return err
 	}
-	settings := parseOverrides(text)
+	settings := pgconf.Parse(text)
 	before := settings[name]
 	if delete(settings, name); value != nil {
-		settings[name] = quote(*value)
+		settings[name] = pgconf.Quote(*value)
 	}
 	if settings[name] == before {
 		return nil
 	}
-	return errors.Join(s.tools.writeQuickly(s.serverPath(slotSettings), string(settings.text())), s.reload())
+	return errors.Join(s.Tools.WriteQuickly(s.ServerPath(slotSettings), string(settings.Text())), s.Reload())
 }

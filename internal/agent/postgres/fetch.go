@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 
+	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -18,8 +19,8 @@ func (s *Server) Fetch(ctx context.Context, addr string, until cluster.LSN) erro
 	if err := s.writeRole(role{conninfo: s.conninfo(addr, fetcherName)}); err != nil {
 		return err
 	}
-	if err := s.reload(); err != nil {
+	if err := s.Reload(); err != nil {
 		return err
 	}
-	return s.ops.await(ctx, "select (pg_last_wal_receive_lsn() >= "+literal(until.String())+") is true")
+	return s.ops.Await(ctx, "select (pg_last_wal_receive_lsn() >= "+pgconf.Literal(until.String())+") is true")
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -32,7 +33,7 @@ func (s *Server) awaitsFlush(flushed cluster.LSN, unflushed bool) bool {
 			config := s.Admin()
 			config.RuntimeParams["synchronous_commit"] = "local"
 			// It ends with the server at the latest. An error is no stall.
-			_ = once(context.Background(), config, emptyCommit)
+			_ = pgnode.Once(context.Background(), config, pgnode.EmptyCommit)
 		}()
 		return false
 	}

@@ -13,15 +13,14 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
 // A cluster that is founded again on a survivor skips timelines, and archives a placeholder for each, since a restore looks
 // for the latest only up to the first that is missing. But the lost nodes may have archived the real history of some.
 // So it opens only if the archive says which it has, or is seen to keep what it has. See journal/archive.md.
-
-// restoreCommand may be in agent.settings for that alone. The server itself never has one.
-const restoreCommand = "restore_command"
 
 // discarding matches an archive_command that stores nothing.
 var discarding = regexp.MustCompile(`^\s*(:|(/usr)?(/bin/)?true)?\s*$`)
@@ -34,10 +33,10 @@ func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error 
 	if err := s.checkRunningCatalogs(ctx); err != nil {
 		return err
 	}
-	if !cluster.Founds(from, epoch) || s.opts.Record == nil {
+	if !cluster.Founds(from, epoch) || s.Opts.Record == nil {
 		return nil
 	}
-	if record, err := s.opts.Record(ctx); err != nil || record.Epoch > 0 {
+	if record, err := s.Opts.Record(ctx); err != nil || record.Epoch > 0 {
 		return err
 	}
 	if !s.isAdopted() { // any slot's consumer may have read the lost nodes' log
@@ -64,7 +63,7 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 	if err != nil || last == from {
 		return err
 	}
-	s.opts.Log.Warn("the archive has timelines that this server lacks, and keeps them", "first", from+1, "last", last)
+	s.Opts.Log.Warn("the archive has timelines that this server lacks, and keeps them", "first", from+1, "last", last)
 	k := &s.archive
 	k.work.Lock()
 	defer k.work.Unlock()
@@ -73,7 +72,7 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 
 // checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.
 func (s *Server) checkTimeline(ctx context.Context) error {
-	if exists(s.dataPath(restoringFile)) { // the agent has only just recovered it
+	if pgnode.Exists(s.DataPath(restoringFile)) { // the agent has only just recovered it
 		return nil
 	}
 	a, args, err := s.openPrivateArchive(ctx)
@@ -81,29 +80,29 @@ func (s *Server) checkTimeline(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(a.dir)
-	control, err := a.controlData(ctx)
+	control, err := a.ControlData(ctx)
 	if err != nil {
 		return err
 	}
-	recoveredBy, _, err := a.settingAtStart(ctx, restoreCommand, args)
-	restore, timeline := cmp.Or(a.restore, recoveredBy), control.number("Latest checkpoint's TimeLineID")
+	recoveredBy, _, err := a.SettingAtStart(ctx, pgconf.RestoreCommand, args)
+	restore, timeline := cmp.Or(a.restore, recoveredBy), control.Number("Latest checkpoint's TimeLineID")
 	if err != nil {
 		return err
 	}
 	name := filepath.Base(a.historyPath(timeline))
 	if restore == "" {
 		// An agent has run on that timeline, or the server has had its history from a primary or given it to the archive.
-		if mark, _ := a.readMark(); timeline <= max(mark.Epoch, 1) || exists(a.statusPath(name, done)) {
+		if mark, _ := a.readMark(); timeline <= max(mark.Epoch, 1) || pgnode.Exists(a.statusPath(name, done)) {
 			return nil
 		}
 		return fmt.Errorf("%s is on timeline %d, which its cluster may have used too; put a restore_command for the archive in agent.settings, and restart the agent",
-			a.opts.DataDir, timeline)
+			a.Opts.DataDir, timeline)
 	}
 	_, _ = a.run(ctx, restore, name)                   // the database's own command may be outdated
 	text, _ := os.ReadFile(filepath.Join(a.dir, name)) // and the archive seldom has the file
 	if archived, _ := cluster.ParseHistory(text, timeline); a.isNamesake(timeline, archived) {
 		return fmt.Errorf("%s is on timeline %d, and the archive has another of that number; restore the backup again and let the agent recover it, "+
-			"or name another archive and its restore_command in agent.settings", a.opts.DataDir, timeline)
+			"or name another archive and its restore_command in agent.settings", a.Opts.DataDir, timeline)
 	}
 	return ctx.Err()
 }
@@ -119,20 +118,20 @@ type archiveAccess struct {
 func (s *Server) openArchive(ctx context.Context, args []string) (*archiveAccess, error) {
 	values := map[string]string{}
 	for _, name := range []string{"archive_mode", "archive_command", "archive_library"} {
-		value, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
+		value, err := s.Tools.Command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
 		if err != nil {
 			return nil, fmt.Errorf("read %s: %w", name, err)
 		}
 		values[name] = strings.TrimSuffix(string(value), "\n")
 	}
-	a := &archiveAccess{Server: s, restore: s.opts.Settings[restoreCommand], dir: s.dataPath(tempPrefix + ".archive")}
+	a := &archiveAccess{Server: s, restore: s.Opts.Settings[pgconf.RestoreCommand], dir: s.DataPath(pgnode.TempPrefix + ".archive")}
 	if values["archive_library"] == "" {
 		a.command = values["archive_command"]
 	}
 	if values["archive_mode"] == "off" || values["archive_library"] == "" && discarding.MatchString(a.command) {
 		return nil, nil
 	}
-	if err := cmp.Or(os.RemoveAll(a.dir), os.Mkdir(a.dir, 0o700), s.tools.own(a.dir)); err != nil {
+	if err := cmp.Or(os.RemoveAll(a.dir), os.Mkdir(a.dir, 0o700), s.Tools.Own(a.dir)); err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -152,7 +151,7 @@ func (s *Server) openPrivateArchive(ctx context.Context) (*archiveAccess, []stri
 func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, error) {
 	_, err := engine.Output(a.archiveCommand(ctx, command, filepath.Join(filepath.Base(a.dir), name)))
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 && exit.ExitCode() <= 125 {
-		a.opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
+		a.Opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
 		return false, nil
 	}
 	return err == nil, err
@@ -160,8 +159,8 @@ func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, er
 
 // archiveCommand takes the path of a file within the data directory.
 func (s *Server) archiveCommand(ctx context.Context, command, path string) *exec.Cmd {
-	cmd := s.tools.command(ctx, "postgres")
-	cmd.Path, cmd.Dir = "/bin/sh", s.opts.DataDir
+	cmd := s.Tools.Command(ctx, "postgres")
+	cmd.Path, cmd.Dir = "/bin/sh", s.Opts.DataDir
 	cmd.Args = []string{"sh", "-c", strings.NewReplacer("%%", "%", "%p", path, "%f", filepath.Base(path), "%r", noSegment).Replace(command)}
 	return cmd
 }
@@ -170,7 +169,7 @@ func (s *Server) archiveCommand(ctx context.Context, command, path string) *exec
 func (a *archiveAccess) offer(ctx context.Context, name, content string) (bool, error) {
 	path := filepath.Join(a.dir, name)
 	if content != "" {
-		if err := a.tools.writeQuickly(path, content); err != nil {
+		if err := a.Tools.WriteQuickly(path, content); err != nil {
 			return false, err
 		}
 		defer os.Remove(path)

@@ -106,7 +106,7 @@ func TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld(t *testing.T) {
 		}
 		awaitStamp()
 		// A DROP TABLESPACE that is refused may have taken the stamp.
-		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx)))
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process.Stop(b.ctx)))
 		stamps, err := filepath.Glob(filepath.Join(volume, "PG_*", "holdfast.stamp.*"))
 		if testkit.Must(t, err); len(stamps) != 1 {
 			t.Fatalf("the stamps are %q", stamps)
@@ -122,7 +122,7 @@ func TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld(t *testing.T) {
 		b.exec("checkpoint")
 		awaitStamp()
 		awaitStamp() // the first may have been under way at the snapshot
-		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.Rename(volume, volume+".gone"), os.Rename(snapshot, volume)))
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process.Stop(b.ctx), os.Rename(volume, volume+".gone"), os.Rename(snapshot, volume)))
 		if err := b.Start(b.ctx); err == nil || errors.Is(err, cluster.ErrNotTheData) {
 			t.Fatalf("a start on the old disk gives %v", err)
 		}
@@ -131,7 +131,7 @@ func TestATablespaceIsNeitherSharedNorTrustedWhenItComesBackOld(t *testing.T) {
 		logs := filepath.Join(b.opts.Dir, "server", "logs")
 		b.rebuild(up)
 		b.want(ids, "1,2")
-		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.RemoveAll(b.opts.DataDir), os.Mkdir(b.opts.DataDir, 0o700),
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process.Stop(b.ctx), os.RemoveAll(b.opts.DataDir), os.Mkdir(b.opts.DataDir, 0o700),
 			os.MkdirAll(filepath.Join(logs, "lost+found"), 0o700), os.Symlink(logs, b.LogDir())))
 		a.exec("drop table t", "drop tablespace space")
 		b.rebuild(up)
@@ -216,7 +216,7 @@ func TestATablespaceFromAfterItsLastStampIsJudgedByItsPages(t *testing.T) {
 		a.exec("checkpoint", "drop database gone", "insert into t values (3)")
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Start(a.ctx)))
 
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), os.Rename(space, space+".gone"), os.Rename(snapshot, space)))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx), os.Rename(space, space+".gone"), os.Rename(snapshot, space)))
 		notes, _ := filepath.Glob(filepath.Join(a.opts.Dir, "server", "restamp.*"))
 		for _, note := range notes { // so that only the pages tell, as on a server with no gate
 			testkit.Must(t, os.Remove(note))
@@ -248,7 +248,7 @@ func TestAStandbyStampsItsTablespacesWhileItsAgentIsAway(t *testing.T) {
 		b.exec("checkpoint") // which removes the log of that row
 		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Start(b.ctx)))
 
-		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.RemoveAll(space), os.Rename(snapshot, space)))
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process.Stop(b.ctx), os.RemoveAll(space), os.Rename(snapshot, space)))
 		if err := b.Start(b.ctx); err == nil || !strings.Contains(err.Error(), "older than the rest") {
 			t.Fatalf("a start on the old disk gives %v", err)
 		}
@@ -296,7 +296,7 @@ func TestAFailedStartSaysWhetherTheStandbyIsDelayed(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		_, b := newPair(t, version)
 		b.exec("alter system set recovery_min_apply_delay = '1h'")
-		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process().Stop(b.ctx), os.Remove(b.DataPath("global/pg_control"))))
+		testkit.Must(t, errors.Join(b.Stop(b.ctx), b.Process.Stop(b.ctx), os.Remove(b.DataPath("global/pg_control"))))
 		if err := b.Start(b.ctx); !errors.Is(err, cluster.ErrDelayed) {
 			t.Errorf("with a delay, its start gives %v", err)
 		}

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
 )
@@ -30,7 +32,7 @@ func defaultRules(listen string) []string {
 		"host all all " + control.ProxiesLoopback + "/32 md5",
 	}
 	own := []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
-	if server, err := netip.ParseAddrPort(reachable(listen)); err == nil && !server.Addr().IsLoopback() {
+	if server, err := netip.ParseAddrPort(pgnode.Reachable(listen)); err == nil && !server.Addr().IsLoopback() {
 		own = append(own, server.Addr())
 	}
 	for _, addr := range own {
@@ -68,11 +70,11 @@ type entrance struct {
 // readEntrance notes what an earlier agent has left.
 func (s *Server) readEntrance() {
 	e := &s.entrance
-	rules, _ := os.ReadFile(s.serverPath("pg_hba.conf")) // a new agent has neither
-	conf, _ := os.ReadFile(s.serverPath("postgresql.conf"))
+	rules, _ := os.ReadFile(s.ServerPath("pg_hba.conf")) // a new agent has neither
+	conf, _ := os.ReadFile(s.ServerPath("postgresql.conf"))
 	e.written, e.unswept = string(rules), true
-	set := parseOverrides(conf)
-	e.distrusts = set["ssl_ca_file"] != quote(s.serverPath("server.crt")) || isOff(strings.Trim(set["ssl"], "'"))
+	set := pgconf.Parse(conf)
+	e.distrusts = set["ssl_ca_file"] != pgconf.Quote(s.ServerPath("server.crt")) || pgconf.IsOff(strings.Trim(set["ssl"], "'"))
 	for _, match := range writtenHost.FindAllStringSubmatch(e.written, -1) {
 		e.left = append(e.left, match[1]+match[2])
 	}
@@ -90,7 +92,7 @@ func (s *Server) knowsProxies() bool {
 }
 
 func (s *Server) hba() string {
-	lines := slices.Concat([]string{"# Written by the agent."}, s.rescueRules(), []string{agentRule}, s.aroundRules(s.opts.HBA), defaultRules(s.opts.Listen))
+	lines := slices.Concat([]string{"# Written by the agent."}, s.rescueRules(), []string{agentRule}, s.aroundRules(s.Opts.HBA), defaultRules(s.Opts.Listen))
 	for _, host := range s.entrance.admitted() {
 		lines = append(lines, hostRule(host))
 	}
@@ -101,18 +103,18 @@ func (s *Server) hba() string {
 }
 
 func (s *Server) writeEntrance() error {
-	if s.hasTLS() {
-		key, keyErr := os.ReadFile(s.opts.KeyFile)
+	if s.HasTLS() {
+		key, keyErr := os.ReadFile(s.Opts.KeyFile)
 		certificates, err := s.certificates()
 		if err := errors.Join(keyErr, err); err != nil {
 			return err
 		}
-		if err := errors.Join(s.tools.writeQuickly(s.serverPath("server.crt"), certificates), s.tools.writeQuickly(s.serverPath("server.key"), string(key))); err != nil {
+		if err := errors.Join(s.Tools.WriteQuickly(s.ServerPath("server.crt"), certificates), s.Tools.WriteQuickly(s.ServerPath("server.key"), string(key))); err != nil {
 			return err
 		}
 	}
 	rules := s.hba()
-	if err := s.tools.writeQuickly(s.serverPath("pg_hba.conf"), rules); err != nil {
+	if err := s.Tools.WriteQuickly(s.ServerPath("pg_hba.conf"), rules); err != nil {
 		return err
 	}
 	s.entrance.written = rules
@@ -143,7 +145,7 @@ func (s *Server) Admitted() []string {
 }
 
 // TakesDirectLogins reports whether the server admits more than it does by default.
-func (s *Server) TakesDirectLogins() bool { return len(s.opts.HBA) > 0 || len(s.Admitted()) > 0 }
+func (s *Server) TakesDirectLogins() bool { return len(s.Opts.HBA) > 0 || len(s.Admitted()) > 0 }
 
 // Admit is that of server.Doorkeeper.
 func (s *Server) Admit(hosts []string, complete bool) (changed bool, err error) {
@@ -163,10 +165,10 @@ func (s *Server) Admit(hosts []string, complete bool) (changed bool, err error) 
 		e.unloaded, e.unswept = true, true
 	}
 	if e.unloaded {
-		if !s.takesConnections() { // at its very start the signal would end it
+		if !s.TakesConnections() { // at its very start the signal would end it
 			return false, nil
 		}
-		if err := s.reload(); err != nil {
+		if err := s.Reload(); err != nil {
 			return false, err
 		}
 	}
@@ -179,6 +181,6 @@ func (s *Server) Refused(ctx context.Context) ([]Visitor, error) {
 	s.entrance.mu.Lock()
 	rules := login.ServerRules([]string{s.entrance.written})
 	s.entrance.mu.Unlock()
-	visitors, err := listVisitors(ctx, s.admin)
+	visitors, err := listVisitors(ctx, s.Login)
 	return slices.DeleteFunc(visitors, func(v Visitor) bool { return !rules.Refuses(v.Visitor) }), err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 const hbaCheckTimeout = 10 * time.Second
@@ -30,7 +31,7 @@ func CheckHBA(binDir, runAs, dataDir string, rules []string) error {
 	if err != nil || len(rules) == 0 {
 		return nil //nolint:nilerr // see above
 	}
-	t, err := findTools(engine.Options{BinDir: binDir, RunAs: runAs})
+	t, err := pgnode.FindTools(engine.Options{BinDir: binDir, RunAs: runAs})
 	if err != nil {
 		return err
 	}
@@ -40,19 +41,19 @@ func CheckHBA(binDir, runAs, dataDir string, rules []string) error {
 	}
 	defer os.RemoveAll(dir)
 	for _, name := range []string{"global", "pg_notify", "pg_dynshmem"} {
-		err = errors.Join(err, os.Mkdir(filepath.Join(dir, name), 0o700), t.own(filepath.Join(dir, name)))
+		err = errors.Join(err, os.Mkdir(filepath.Join(dir, name), 0o700), t.Own(filepath.Join(dir, name)))
 	}
-	err = errors.Join(err, t.own(dir),
-		t.writeQuickly(filepath.Join(dir, "global", "pg_control"), string(control)),
-		t.writeQuickly(filepath.Join(dir, "PG_VERSION"), fmt.Sprintln(t.version)),
-		t.writeQuickly(filepath.Join(dir, "postgresql.conf"), ""),
-		t.writeQuickly(filepath.Join(dir, "pg_hba.conf"), withoutFiles(rules)+agentRule+"\n"))
+	err = errors.Join(err, t.Own(dir),
+		t.WriteQuickly(filepath.Join(dir, "global", "pg_control"), string(control)),
+		t.WriteQuickly(filepath.Join(dir, "PG_VERSION"), fmt.Sprintln(t.Version)),
+		t.WriteQuickly(filepath.Join(dir, "postgresql.conf"), ""),
+		t.WriteQuickly(filepath.Join(dir, "pg_hba.conf"), withoutFiles(rules)+agentRule+"\n"))
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), hbaCheckTimeout)
 	defer cancel()
-	cmd := t.command(ctx, "postgres", "-D", dir, "-h", "", "-k", "@holdfast-"+rand.Text(), "-N", "5", "-B", "128", "-c", "log_line_prefix=")
+	cmd := t.Command(ctx, "postgres", "-D", dir, "-h", "", "-k", "@holdfast-"+rand.Text(), "-N", "5", "-B", "128", "-c", "log_line_prefix=")
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }, time.Second
 	output, _ := engine.Collect(cmd) // it always fails
 	if !strings.Contains(string(output), "FATAL:  could not load") {

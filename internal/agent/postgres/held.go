@@ -17,6 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -68,10 +70,10 @@ type link struct {
 
 func (s *Server) links() map[string]link {
 	links := map[string]link{}
-	entries, _ := os.ReadDir(s.dataPath("pg_tblspc")) // a server does not run without it
+	entries, _ := os.ReadDir(s.DataPath("pg_tblspc")) // a server does not run without it
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
-			place, _ := os.Readlink(s.dataPath("pg_tblspc", entry.Name())) // empty for one that lies in the data directory
+			place, _ := os.Readlink(s.DataPath("pg_tblspc", entry.Name())) // empty for one that lies in the data directory
 			links[entry.Name()] = link{place, info.ModTime().UnixNano()}
 		}
 	}
@@ -91,10 +93,10 @@ func (s *Server) holdReplay() {
 	if instance == "" || instance == h.instance {
 		return
 	}
-	pid, before := engine.Child(s.process.PID(), startupTitle), s.links()
-	watch, err := stopAtNewEntry(s.dataPath("pg_tblspc"), pid)
+	pid, before := engine.Child(s.Process.PID(), startupTitle), s.links()
+	watch, err := stopAtNewEntry(s.DataPath("pg_tblspc"), pid)
 	if err != nil {
-		s.opts.Log.Warn("if a new tablespace's directory is shared with another node, this standby may write there before it notices", "reason", err)
+		s.Opts.Log.Warn("if a new tablespace's directory is shared with another node, this standby may write there before it notices", "reason", err)
 		return
 	}
 	known := s.links()
@@ -102,7 +104,7 @@ func (s *Server) holdReplay() {
 	if len(known) > 0 && engine.State(pid) == 'T' { // for an earlier life of the agent
 		held = true
 		maps.DeleteFunc(known, func(oid string, _ link) bool {
-			return !slices.ContainsFunc(s.tablespaces(oid), func(dir string) bool { return exists(s.stampPath(dir)) })
+			return !slices.ContainsFunc(s.tablespaces(oid), func(dir string) bool { return pgnode.Exists(s.stampPath(dir)) })
 		})
 	}
 	ctx, end := context.WithCancel(context.Background())
@@ -116,7 +118,7 @@ func (s *Server) holdReplay() {
 				continue
 			}
 			if err := s.vetLinks(ctx, links, known); errors.Is(err, errShared) {
-				s.opts.Log.Warn("stopping the standby", "reason", err)
+				s.Opts.Log.Warn("stopping the standby", "reason", err)
 				_ = syscall.Kill(pid, syscall.SIGKILL) // which ends the server
 				return
 			} else if err == nil {
@@ -161,7 +163,7 @@ func (s *Server) vetLinks(ctx context.Context, links, known map[string]link) err
 			sign, err = s.probePlace(ctx, l.place)
 		}
 		if sign != "" {
-			return errors.Join(sharedError(l.place), s.tools.write(s.sharedPath(), []byte(sign)), os.Remove(s.dataPath("pg_tblspc", oid)))
+			return errors.Join(sharedError(l.place), s.Tools.Write(s.sharedPath(), []byte(sign)), os.Remove(s.DataPath("pg_tblspc", oid)))
 		}
 		if err != nil {
 			return err
@@ -174,7 +176,7 @@ func (s *Server) vetLinks(ctx context.Context, links, known map[string]link) err
 func (s *Server) inPlace(place string) (dirs []string) {
 	entries, _ := os.ReadDir(place) // replay says if it is missing
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), fmt.Sprintf("PG_%d_", s.tools.version)) {
+		if strings.HasPrefix(entry.Name(), fmt.Sprintf("PG_%d_", s.Tools.Version)) {
 			dirs = append(dirs, filepath.Join(place, entry.Name()))
 		}
 	}
@@ -187,7 +189,7 @@ func (s *Server) foreignEntry(place string, linked bool) string {
 		entries, _ := os.ReadDir(dir) // likewise
 		for _, entry := range entries {
 			path := filepath.Join(dir, entry.Name())
-			if path != s.stampPath(dir) && (!linked || strings.HasPrefix(entry.Name(), stampPrefix) && !exists(s.stampPath(dir))) {
+			if path != s.stampPath(dir) && (!linked || strings.HasPrefix(entry.Name(), stampPrefix) && !pgnode.Exists(s.stampPath(dir))) {
 				return path
 			}
 		}
@@ -203,7 +205,7 @@ func (s *Server) probePlace(ctx context.Context, place string) (sign string, err
 			return sign, os.Remove(s.stampPath(dir))
 		}
 		// A standby that has been detached has no primary to ask, and none to harm.
-		if beat := s.opts.Leader(); beat != nil && beat.Upstream.Name != s.opts.Name {
+		if beat := s.Opts.Leader(); beat != nil && beat.Upstream.Name != s.Opts.Name {
 			if seen, err := s.sees(ctx, beat.Upstream.SQLAddr, s.stampPath(dir)); err != nil {
 				return "", err
 			} else if seen {
@@ -217,9 +219,9 @@ func (s *Server) probePlace(ctx context.Context, place string) (sign string, err
 func (s *Server) sees(ctx context.Context, addr, path string) (seen bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	config, err := s.connConfig(addr)
+	config, err := s.ConnConfig(addr)
 	if err == nil {
-		err = once(ctx, config, "select (pg_stat_file("+literal(path)+", true)).size is not null", &seen)
+		err = pgnode.Once(ctx, config, "select (pg_stat_file("+pgconf.Literal(path)+", true)).size is not null", &seen)
 	}
 	return seen, err
 }

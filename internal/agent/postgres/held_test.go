@@ -44,7 +44,7 @@ func TestAStandbyReplaysNothingIntoADirectoryThatItsPrimaryUses(t *testing.T) {
 		wantRefused(c)
 
 		// With a directory of its own it goes on, and needs no rebuild.
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), os.Rename(space, space+".a"), os.Mkdir(space, 0o700), a.Own(space), c.Start(c.ctx)))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx), os.Rename(space, space+".a"), os.Mkdir(space, 0o700), a.Own(space), c.Start(c.ctx)))
 		c.settle()
 		c.want("select id from placed", "1")
 	})
@@ -61,7 +61,7 @@ func TestAStandbyGoesOnThroughATablespaceOfItsOwn(t *testing.T) {
 		b.exec("select pg_wal_replay_pause()")
 		b.await("pg_get_wal_replay_pause_state() = 'paused'")
 		a.exec("create tablespace space location '"+space+"'", "create table placed tablespace space as select 1 id")
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), os.Rename(space, space+".a"), empty()))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx), os.Rename(space, space+".a"), empty()))
 		b.exec("select pg_wal_replay_resume()")
 		for range 2 { // after a crash, replay makes the link again
 			b.settle()

@@ -8,19 +8,20 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
 // offeredBy returns the timelines whose history files a new primary hands to its archiver, and the mark that it goes on from.
 func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uint64]string) (offered []uint64, mark uint64) {
-	s := &Server{opts: engine.Options{DataDir: t.TempDir()}}
+	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
 	s.archive.known = marked
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	must(os.MkdirAll(s.dataPath("pg_wal", "archive_status"), 0o700))
+	must(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700))
 	for timeline, text := range texts {
 		must(os.WriteFile(s.historyPath(timeline), []byte(text), 0o600))
 	}
@@ -29,7 +30,7 @@ func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uin
 	from, err := s.takeOverArchive(cluster.Position{Epoch: last.Epoch, LSN: last.Start}, archiving{mode: "on", segmentSize: 1 << 20})
 	must(err)
 	for timeline := range last.Epoch {
-		if exists(s.statusPath(filepath.Base(s.historyPath(timeline)), ready)) {
+		if pgnode.Exists(s.statusPath(filepath.Base(s.historyPath(timeline)), ready)) {
 			offered = append(offered, timeline)
 		}
 	}
@@ -54,12 +55,12 @@ func TestAHistoryFileOfFormat1IsNotOfferedAgain(t *testing.T) {
 // The operator's mark comes after the agent has looked for one.
 func TestAnOfferLeavesTheOperatorsMarkAlone(t *testing.T) {
 	const name = "00000003.history"
-	s := &Server{opts: engine.Options{DataDir: t.TempDir()}}
+	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
 	s.archive.refusals.files = map[string]*refusal{name: {aside: true, disputed: true}}
-	if err := errors.Join(os.MkdirAll(s.dataPath("pg_wal", "archive_status"), 0o700), s.setStatus(name, done), s.offerAgain(name)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700), s.setStatus(name, done), s.offerAgain(name)); err != nil {
 		t.Fatal(err)
 	}
-	if !exists(s.statusPath(name, done)) {
+	if !pgnode.Exists(s.statusPath(name, done)) {
 		t.Error("the mark is gone")
 	}
 }

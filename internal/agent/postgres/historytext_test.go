@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -15,7 +16,7 @@ func TestAHistoryFileKeepsTheReasonOfARestore(t *testing.T) {
 		founded  = restored + "\n3\t0/30\tno recovery target specified\n"
 		next     = founded + "\n104\t0/40\tno recovery target specified\n"
 	)
-	s := &Server{opts: engine.Options{DataDir: t.TempDir()}}
+	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
 	history, err := cluster.ParseHistory([]byte(next), 105)
 	if err := errors.Join(err, os.Mkdir(s.LogDir(), 0o700), os.WriteFile(s.historyPath(104), []byte(founded), 0o600)); err != nil {
 		t.Fatal(err)
@@ -33,7 +34,7 @@ func TestAHistoryFileIsSpeltAsItsServerWritesIt(t *testing.T) {
 		18: "1\t0/3000158\tno recovery target specified\n\n2\t1/A0\tno recovery target specified\n",
 		19: "1\t0/03000158\tno recovery target specified\n\n2\t1/000000A0\tno recovery target specified\n",
 	} {
-		s := &Server{opts: engine.Options{DataDir: t.TempDir()}, tools: tools{version: version}}
+		s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}, Tools: pgnode.Tools{Version: version}}}
 		if got := string(s.historyText(history, 2)); got != want {
 			t.Errorf("PostgreSQL %d gets %q, want %q", version, got, want)
 		}

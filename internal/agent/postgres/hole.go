@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // holeFile names the last segment that the archive lacks for good. The heartbeats take that to every server,
@@ -17,7 +19,7 @@ const holeFile = archivedFile + ".hole"
 const copyLabel = "holdfast copy"
 
 func (s *Server) readHole() string {
-	text, _ := os.ReadFile(s.dataPath(holeFile)) // there is seldom one
+	text, _ := os.ReadFile(s.DataPath(holeFile)) // there is seldom one
 	return strings.TrimSpace(string(text))
 }
 
@@ -26,9 +28,9 @@ func (s *Server) saveHole(name string) (err error) {
 	switch name {
 	case s.archive.hole:
 	case "":
-		err = errors.Join(removeIfExists(s.dataPath(holeFile)), syncDir(s.opts.DataDir))
+		err = errors.Join(pgnode.RemoveIfExists(s.DataPath(holeFile)), pgnode.SyncDir(s.Opts.DataDir))
 	default:
-		err = s.tools.write(s.dataPath(holeFile), []byte(name+"\n"))
+		err = s.Tools.Write(s.DataPath(holeFile), []byte(name+"\n"))
 	}
 	if err == nil {
 		s.archive.hole = name
@@ -39,7 +41,7 @@ func (s *Server) saveHole(name string) (err error) {
 // reviewHole is the primary's. A base backup of a standby leaves no trace, so after that the operator deletes the file.
 func (s *Server) reviewHole() error {
 	k := &s.archive
-	if k.hole == "" || time.Since(k.reviewedAt) < slotRetry {
+	if k.hole == "" || time.Since(k.reviewedAt) < pgnode.RetryPause {
 		return nil
 	}
 	k.reviewedAt = time.Now()
@@ -49,10 +51,10 @@ func (s *Server) reviewHole() error {
 		if !strings.HasSuffix(name, ".backup") || place(name) <= place(k.hole) {
 			return false
 		}
-		text, err := os.ReadFile(s.dataPath("pg_wal", name))
+		text, err := os.ReadFile(s.DataPath("pg_wal", name))
 		return err == nil && strings.Contains(string(text), "\nSTOP TIME") && !strings.Contains(string(text), "\nLABEL: "+copyLabel+"\n")
 	}
-	if !exists(s.dataPath(holeFile)) || slices.ContainsFunc(names, mends) {
+	if !pgnode.Exists(s.DataPath(holeFile)) || slices.ContainsFunc(names, mends) {
 		return s.saveHole("")
 	}
 	return err
@@ -63,8 +65,8 @@ func (s *Server) describeHole() string {
 	switch k := &s.archive; {
 	case k.hole != "":
 		return fmt.Sprintf("the archive lacks log up to %s that no server had, so a restore of an earlier backup ends there; "+
-			"take a new base backup, and if that is of a standby, delete %s", k.hole, s.dataPath(holeFile))
-	case len(k.backlog.missing) > 0 && time.Since(k.backlog.since) > dropPatience:
+			"take a new base backup, and if that is of a standby, delete %s", k.hole, s.DataPath(holeFile))
+	case len(k.backlog.missing) > 0 && time.Since(k.backlog.since) > pgnode.Patience:
 		return fmt.Sprintf("the archive lacks %s, and no server that answers has it", k.backlog.missing[0].name)
 	}
 	return ""

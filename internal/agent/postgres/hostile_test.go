@@ -15,6 +15,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 	"holdfast/internal/tools/testkit"
@@ -71,7 +72,7 @@ func TestPromotionIgnoresDefaultsABadFileAndAFullServer(t *testing.T) {
 		config := b.Admin()
 		config.User, config.Password = engine.Superuser, b.opts.SuperuserPassword
 		testkit.Eventually(t, "the server to be full", func() error {
-			for conn, err := postgres.Connect(b.ctx, config); err == nil; conn, err = postgres.Connect(b.ctx, config) {
+			for conn, err := pgnode.Connect(b.ctx, config); err == nil; conn, err = pgnode.Connect(b.ctx, config) {
 				held = append(held, conn)
 			}
 			if err := b.Rehearse(b.ctx); err == nil || !strings.Contains(err.Error(), "too many clients") {

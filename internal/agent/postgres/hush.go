@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A new primary's workers start at once, and would confirm all that its log holds, of which the quorum may not have the end yet.
@@ -18,7 +20,7 @@ const hushLine = "wal_receiver_status_interval = '0'\n"
 const raisePatience = 250 * time.Millisecond
 
 func (s *Server) isHushed() bool {
-	text, _ := os.ReadFile(s.serverPath("role.conf")) // none before the first start
+	text, _ := os.ReadFile(s.ServerPath("role.conf")) // none before the first start
 	return strings.Contains(string(text), hushLine)
 }
 
@@ -36,9 +38,9 @@ func (s *Server) raiseWhileHushed(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, raisePatience)
 	defer cancel()
-	conn := localSession(s.Admin())
-	defer conn.close()
-	_ = makeSubscriptionsWait(ctx, conn, s.opts.Log) // the watch tries again and reports, and a failover must go on
+	conn := pgnode.LocalSession(s.Admin())
+	defer conn.Close()
+	_ = makeSubscriptionsWait(ctx, conn, s.Opts.Log) // the watch tries again and reports, and a failover must go on
 }
 
 // resumeHush takes over from an agent that has promoted this server, and ended before it had lifted the hush.
@@ -47,7 +49,7 @@ func (s *Server) resumeHush(instance string) {
 		return
 	}
 	go func() {
-		for ; instance == s.Instance(); time.Sleep(slotRetry) {
+		for ; instance == s.Instance(); time.Sleep(pgnode.RetryPause) {
 			if s.commitBarrier(context.Background()) == nil { // it ends with the server at the latest
 				s.unhush(instance)
 				return
@@ -66,13 +68,13 @@ func (s *Server) unhush(instance string) {
 	}
 	go func() {
 		runs := func() bool { return instance == s.Instance() }
-		MendSlots(context.Background(), s.Admin(), s.opts.Log, runs)
-		for ; runs(); time.Sleep(slotRetry) {
-			err := errors.Join(s.dropHushLine(runs), s.reload())
+		MendSlots(context.Background(), s.Admin(), s.Opts.Log, runs)
+		for ; runs(); time.Sleep(pgnode.RetryPause) {
+			err := errors.Join(s.dropHushLine(runs), s.Reload())
 			if err == nil {
 				return
 			}
-			s.opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
+			s.Opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
 		}
 	}()
 }
@@ -81,9 +83,9 @@ func (s *Server) unhush(instance string) {
 func (s *Server) dropHushLine(runs func() bool) error {
 	s.roleMu.Lock()
 	defer s.roleMu.Unlock()
-	text, err := os.ReadFile(s.serverPath("role.conf"))
+	text, err := os.ReadFile(s.ServerPath("role.conf"))
 	if err != nil || !runs() {
 		return err
 	}
-	return s.tools.writeQuickly(s.serverPath("role.conf"), strings.Replace(string(text), hushLine, "", 1))
+	return s.Tools.WriteQuickly(s.ServerPath("role.conf"), strings.Replace(string(text), hushLine, "", 1))
 }

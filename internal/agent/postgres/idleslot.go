@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // No stream uses the archive's slot, and the mark stands still while the archive fails. So idle_replication_slot_timeout would
@@ -30,29 +32,29 @@ const (
 
 func (s *Server) keepSlotInUse(ctx context.Context) error {
 	k := &s.archive
-	if s.tools.version < firstWithIdleSlots || time.Since(k.usedAt) <= slotRetry/4 {
+	if s.Tools.Version < firstWithIdleSlots || time.Since(k.usedAt) <= pgnode.RetryPause/4 {
 		return nil
 	}
 	k.usedAt = time.Now()
 	var wanted, runs bool
-	if err := k.conn.row(ctx, slotUserQuery, &wanted, &runs); err != nil || !wanted {
+	if err := k.conn.Row(ctx, slotUserQuery, &wanted, &runs); err != nil || !wanted {
 		return err
 	}
-	if err := k.conn.exec(ctx, "select "+useSlot); err != nil || runs {
+	if err := k.conn.Exec(ctx, "select "+useSlot); err != nil || runs {
 		return err
 	}
 	if err := s.startSlotUser(ctx); err != nil { // the slot is still to be looked after
-		s.opts.Log.Debug("cannot start the backend that keeps the archive's slot in use", "error", err)
+		s.Opts.Log.Debug("cannot start the backend that keeps the archive's slot in use", "error", err)
 	}
 	return nil
 }
 
 // startSlotUser hangs up at once. The backend does not notice, since it sends nothing.
 func (s *Server) startSlotUser(ctx context.Context) error {
-	user := session{config: s.Admin()}
-	defer user.close()
-	user.config.RuntimeParams["application_name"], user.config.RuntimeParams["client_connection_check_interval"] = slotUserName, "0"
-	return user.use(ctx, func(_ context.Context, conn *pgx.Conn) error {
+	user := pgnode.Session{Config: s.Admin()}
+	defer user.Close()
+	user.Config.RuntimeParams["application_name"], user.Config.RuntimeParams["client_connection_check_interval"] = slotUserName, "0"
+	return user.Use(ctx, func(_ context.Context, conn *pgx.Conn) error {
 		conn.PgConn().Frontend().Send(&pgproto3.Query{String: useSlotForEver})
 		return conn.PgConn().Frontend().Flush()
 	})

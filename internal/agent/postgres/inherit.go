@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -50,61 +52,55 @@ func (s *Server) writeEdition(path string, e edition) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
 		return nil
 	}
-	return s.tools.write(path, text)
+	return s.Tools.Write(path, text)
 }
 
 // readShared fails on a node that has never heard from a primary.
-func (s *Server) readShared() (edition, error) { return readEdition(s.serverPath(sharedFile)) }
+func (s *Server) readShared() (edition, error) { return readEdition(s.ServerPath(sharedFile)) }
 
 // readBase takes a data directory without the file to have none of the values that this node has heard of.
 func (s *Server) readBase() edition {
-	if base, err := readEdition(s.dataPath(baseFile)); err == nil {
+	if base, err := readEdition(s.DataPath(baseFile)); err == nil {
 		return base
 	}
 	heard, _ := s.readShared() // a new node has none
-	unknown := parseOverrides(heard.text)
+	unknown := pgconf.Parse(heard.text)
 	for name := range unknown {
 		unknown[name] = unsure
 	}
-	return edition{text: unknown.text()}
+	return edition{text: unknown.Text()}
 }
 
 func (e edition) unsureOf(names []string) edition {
-	values := parseOverrides(e.text)
+	values := pgconf.Parse(e.text)
 	for _, name := range names {
 		values[name] = unsure
 	}
-	return edition{e.epoch, e.serial, values.text()}
+	return edition{e.epoch, e.serial, values.Text()}
 }
 
 // noteIntent comes before the changes. One that was stored and never noted would pass for this node's own, and outlive the primary's RESET.
-func (s *Server) noteIntent(base edition, changes overrides) error {
+func (s *Server) noteIntent(base edition, changes pgconf.Values) error {
 	stored := s.readOverrides()
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(changes)), func(name string) bool { return changes[name] == stored[name] })
 	if len(names) == 0 {
 		return nil
 	}
-	return s.writeEdition(s.dataPath(baseFile), base.unsureOf(names))
+	return s.writeEdition(s.DataPath(baseFile), base.unsureOf(names))
 }
 
 // noteShared follows the changes. Those that were refused, or are only proposed, stay as they were before, and so are tried again.
 func (s *Server) noteShared(e, before edition, unstored []string) error {
-	kept, base := parseOverrides(before.text), parseOverrides(e.text)
+	kept, base := pgconf.Parse(before.text), pgconf.Parse(e.text)
 	for _, name := range unstored {
-		base.apply(overrides{name: kept[name]})
+		base.Apply(pgconf.Values{name: kept[name]})
 	}
-	err := s.writeEdition(s.serverPath(sharedFile), e)
-	if err != nil && bytes.Equal(base.text(), s.readBase().text) {
+	err := s.writeEdition(s.ServerPath(sharedFile), e)
+	if err != nil && bytes.Equal(base.Text(), s.readBase().text) {
 		return err
 	}
 	// The base must fit the data, also while the agent's directory is full.
-	return errors.Join(err, s.writeEdition(s.dataPath(baseFile), edition{e.epoch, e.serial, base.text()}))
-}
-
-func (s *Server) primaryEpoch() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.epoch
+	return errors.Join(err, s.writeEdition(s.DataPath(baseFile), edition{e.epoch, e.serial, base.Text()}))
 }
 
 // stampOverrides gives a primary's overrides as they are now. The clock keeps a serial
@@ -112,7 +108,7 @@ func (s *Server) primaryEpoch() uint64 {
 func (s *Server) stampOverrides() edition {
 	last, _ := s.readShared() // the first has none before it
 	proposed, _ := s.readProposed()
-	now := edition{s.primaryEpoch(), last.serial, proposed.shared().text()}
+	now := edition{s.Leads(), last.serial, proposed.Shared().Text()}
 	if now.epoch == 0 {
 		return last // the server has just stopped
 	}
@@ -123,10 +119,10 @@ func (s *Server) stampOverrides() edition {
 }
 
 // changesSince gives an empty value to what is to be reset, as is a size with which this server could not start.
-func (e edition) changesSince(before edition, p *profile) overrides {
-	now, changes := parseOverrides(e.text).shared(), overrides{}
-	for _, name := range differences(parseOverrides(before.text), now) {
-		if changes[name] = now[name]; now.number(name) < p.sizes[name] {
+func (e edition) changesSince(before edition, p *profile) pgconf.Values {
+	now, changes := pgconf.Parse(e.text).Shared(), pgconf.Values{}
+	for _, name := range differences(pgconf.Parse(before.text), now) {
+		if changes[name] = now[name]; now.Number(name) < p.sizes[name] {
 			changes[name] = ""
 		}
 	}
@@ -136,9 +132,8 @@ func (e edition) changesSince(before edition, p *profile) overrides {
 func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err error) {
 	s.sharing.obeying.Lock()
 	defer s.sharing.obeying.Unlock()
-	s.mu.Lock()
-	promoted, following := s.epoch != 0, s.following
-	s.mu.Unlock()
+	leads, following := s.Epochs()
+	promoted := leads != 0
 	if promoted {
 		return nil, errors.New("the server is being promoted")
 	}
@@ -157,7 +152,7 @@ func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err err
 // Overrides implements engine.Heir.
 func (s *Server) Overrides() cluster.Overrides {
 	e, _ := s.readShared() // a new node has none
-	refused := !maps.Equal(parseOverrides(e.text), parseOverrides(s.readBase().text))
+	refused := !maps.Equal(pgconf.Parse(e.text), pgconf.Parse(s.readBase().text))
 	return cluster.Overrides{Epoch: e.epoch, Serial: e.serial, Text: base64.StdEncoding.EncodeToString(e.text), Refused: refused}
 }
 
@@ -186,8 +181,8 @@ func (s *Server) catchUpOverrides(offered edition, p *profile) error {
 			continue
 		}
 		// A value that ALTER SYSTEM would refuse keeps a server from starting.
-		if err := s.tools.checkValues(map[string]string{name: plain(value)}); err != nil {
-			s.opts.Log.Warn(refusedSetting, "setting", name, "error", err)
+		if err := s.Tools.CheckValues(map[string]string{name: pgconf.Plain(value)}); err != nil {
+			s.Opts.Log.Warn(refusedSetting, "setting", name, "error", err)
 			refused = append(refused, name)
 			delete(changes, name)
 		}
@@ -205,15 +200,15 @@ func (s *Server) catchUpOverrides(offered edition, p *profile) error {
 func (s *Server) updateOverrides() {
 	var b bulletin
 	var err error
-	if beat := s.opts.Leader(); beat != nil && beat.Bulletin != nil {
+	if beat := s.Opts.Leader(); beat != nil && beat.Bulletin != nil {
 		err = json.Unmarshal(beat.Bulletin.Body, &b)
 	}
 	if err := errors.Join(err, s.catchUpOverrides(b.edition(), &profile{})); err != nil {
-		s.opts.Log.Warn("the server starts without the primary's last ALTER SYSTEM", "error", err)
+		s.Opts.Log.Warn("the server starts without the primary's last ALTER SYSTEM", "error", err)
 	}
 }
 
-// ownOverrides is a node's autoConf and baseFile, since every way of rebuilding copies the source's.
+// ownOverrides is a node's AutoConf and baseFile, since every way of rebuilding copies the source's.
 type ownOverrides struct {
 	Own  []byte
 	Base []byte `json:",omitempty"`
@@ -222,8 +217,8 @@ type ownOverrides struct {
 }
 
 func (s *Server) saveOverrides() (o ownOverrides) {
-	o.Own, _ = os.ReadFile(s.dataPath(autoConf))  // it need not exist
-	o.Base, _ = os.ReadFile(s.dataPath(baseFile)) // likewise
+	o.Own, _ = os.ReadFile(s.DataPath(pgconf.AutoConf)) // it need not exist
+	o.Base, _ = os.ReadFile(s.DataPath(baseFile))       // likewise
 	o.Files = s.ownFiles()
 	return o
 }
@@ -231,21 +226,21 @@ func (s *Server) saveOverrides() (o ownOverrides) {
 // restoreOverrides takes, for a node that had none, the source's as an old edition of the primary's. So what the primary lacks is reset.
 func (s *Server) restoreOverrides(o ownOverrides) error {
 	if o.Own == nil {
-		o.Own = s.readOverrides().shared().text()
+		o.Own = s.readOverrides().Shared().Text()
 		o.Base = append(fmt.Appendf(nil, editionLine, 0, 0), o.Own...)
 	}
-	if err := s.tools.write(s.dataPath(autoConf), o.Own); err != nil {
+	if err := s.Tools.Write(s.DataPath(pgconf.AutoConf), o.Own); err != nil {
 		return err
 	}
 	if o.Base == nil {
-		return removeIfExists(s.dataPath(baseFile))
+		return pgnode.RemoveIfExists(s.DataPath(baseFile))
 	}
-	return s.tools.write(s.dataPath(baseFile), o.Base)
+	return s.Tools.Write(s.DataPath(baseFile), o.Base)
 }
 
 // storeOverrides is alterSystem for a server that may not answer.
-func (s *Server) storeOverrides(changes overrides) error {
-	return s.editOverrides(func(o overrides) { o.apply(changes) })
+func (s *Server) storeOverrides(changes pgconf.Values) error {
+	return s.editOverrides(func(o pgconf.Values) { o.Apply(changes) })
 }
 
 // takeOverSettings comes before a promotion, after which sessions must have the settings that they had.
@@ -260,18 +255,18 @@ func (s *Server) takeOverSettings() {
 		err = s.catchUpOverrides(edition{newest.Epoch, newest.Serial, text}, p)
 	}
 	if err != nil {
-		s.opts.Log.Error("cannot take over the old primary's last ALTER SYSTEM", "error", err)
+		s.Opts.Log.Error("cannot take over the old primary's last ALTER SYSTEM", "error", err)
 	}
-	e, err := readEdition(s.dataPath(baseFile))
+	e, err := readEdition(s.DataPath(baseFile))
 	if err != nil {
 		return
 	}
-	shared := parseOverrides(e.text)
+	shared := pgconf.Parse(e.text)
 	for _, name := range differences(s.readOverrides(), shared) {
 		if !p.bearsOnAnswers(name) || shared[name] == unsure {
 			continue
 		}
-		err := s.storeOverrides(overrides{name: shared[name]})
-		s.opts.Log.Warn("undoing ALTER SYSTEM that the old primary did not share", "setting", name, "error", err)
+		err := s.storeOverrides(pgconf.Values{name: shared[name]})
+		s.Opts.Log.Warn("undoing ALTER SYSTEM that the old primary did not share", "setting", name, "error", err)
 	}
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A rebuild works in place. If the old database may be one of too few copies of some commits, it is
@@ -41,11 +43,11 @@ func isKept(name string) bool { return strings.HasPrefix(name, keptPrefix) }
 
 // parts has no Names. A tablespace's copy lies beside it, since replay may drop it.
 func (s *Server) parts() []keptPart {
-	parts := []keptPart{{Dir: s.opts.DataDir, Copy: s.dataPath(keptPrefix)}, {Dir: s.LogDir(), Copy: s.dataPath("pg_wal", keptPrefix)}}
+	parts := []keptPart{{Dir: s.Opts.DataDir, Copy: s.DataPath(keptPrefix)}, {Dir: s.LogDir(), Copy: s.DataPath("pg_wal", keptPrefix)}}
 	for _, dir := range s.tablespaces("*") {
 		if _, err := os.Readlink(filepath.Dir(dir)); err == nil { // or else it lies in the data directory
 			place, _ := filepath.EvalSymlinks(filepath.Dir(dir)) // it has just been listed
-			parts = append(parts, keptPart{Dir: filepath.Join(place, filepath.Base(dir)), Copy: filepath.Join(place, keptPrefix+"."+s.opts.Name)})
+			parts = append(parts, keptPart{Dir: filepath.Join(place, filepath.Base(dir)), Copy: filepath.Join(place, keptPrefix+"."+s.Opts.Name)})
 		}
 	}
 	return parts
@@ -88,16 +90,16 @@ func (s *Server) keepData(ctx context.Context) (err error) {
 	}
 	if err := checkRoom(parts); err != nil {
 		return fmt.Errorf("the old database may have the only other copy of some commits, and cannot be kept beside the new one: %w; "+
-			"make room, bring another node back, or empty %s to take the risk", err, s.opts.DataDir)
+			"make room, bring another node back, or empty %s to take the risk", err, s.Opts.DataDir)
 	}
-	s.opts.Log.Info("keeping a copy of the old database until the new one is whole")
+	s.Opts.Log.Info("keeping a copy of the old database until the new one is whole")
 	for _, part := range parts {
 		if err := s.copyPart(ctx, part); err != nil {
 			return err
 		}
 	}
 	text, _ := json.Marshal(parts) // it has only strings
-	return s.tools.write(s.dataPath(keptList), text)
+	return s.Tools.Write(s.DataPath(keptList), text)
 }
 
 func checkRoom(parts []keptPart) error {
@@ -136,12 +138,12 @@ func (s *Server) copyPart(ctx context.Context, part keptPart) error {
 			group.Go(func() error { return s.copyFile(from, to, info.Mode()) })
 		case info.Mode()&fs.ModeSymlink != 0:
 			target, err := os.Readlink(from)
-			return errors.Join(err, s.tools.link(target, to))
+			return errors.Join(err, s.Tools.Link(target, to))
 		}
 		return ctx.Err()
 	})
 	for _, dir := range dirs {
-		group.Go(func() error { return syncDir(dir) })
+		group.Go(func() error { return pgnode.SyncDir(dir) })
 	}
 	return errors.Join(group.Wait(), err)
 }
@@ -158,25 +160,25 @@ func (s *Server) copyFile(from, to string, mode fs.FileMode) error {
 		return err
 	}
 	_, err = io.Copy(out, in)
-	return errors.Join(err, s.tools.own(to), out.Sync(), out.Close())
+	return errors.Join(err, s.Tools.Own(to), out.Sync(), out.Close())
 }
 
 // keptParts is empty unless there is a whole copy.
 func (s *Server) keptParts() (parts []keptPart) {
-	text, _ := os.ReadFile(s.dataPath(keptList)) // there is seldom one
+	text, _ := os.ReadFile(s.DataPath(keptList)) // there is seldom one
 	_ = json.Unmarshal(text, &parts)
 	return parts
 }
 
 // resolveKept puts the old database back if a rebuild has left the new one unfinished, and otherwise drops it. It can be interrupted anywhere.
 func (s *Server) resolveKept(ctx context.Context) error {
-	if !exists(s.dataPath(keptPrefix)) {
+	if !pgnode.Exists(s.DataPath(keptPrefix)) {
 		return nil
 	}
 	parts := s.keptParts()
-	if exists(s.unfinishedPath()) && parts != nil && !slices.ContainsFunc(parts, func(p keptPart) bool { return !exists(p.Copy) }) {
-		s.opts.Log.Info("putting the old database back, since the new one was not finished")
-		if err := errors.Join(s.Stop(ctx), s.process.Stop(ctx)); err != nil {
+	if pgnode.Exists(s.unfinishedPath()) && parts != nil && !slices.ContainsFunc(parts, func(p keptPart) bool { return !pgnode.Exists(p.Copy) }) {
+		s.Opts.Log.Info("putting the old database back, since the new one was not finished")
+		if err := errors.Join(s.Stop(ctx), s.Process.Stop(ctx)); err != nil {
 			return err
 		}
 		for _, part := range parts {
@@ -188,7 +190,7 @@ func (s *Server) resolveKept(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := errors.Join(removeIfExists(s.dataPath(keptList)), syncDir(s.opts.DataDir)); err != nil {
+	if err := errors.Join(pgnode.RemoveIfExists(s.DataPath(keptList)), pgnode.SyncDir(s.Opts.DataDir)); err != nil {
 		return err
 	}
 	// The data directory's goes last, since it shows that there may be others.
@@ -215,7 +217,7 @@ func (s *Server) putBack(part keptPart) error {
 			err = os.Rename(kept, filepath.Join(part.Dir, name))
 		}
 	}
-	return errors.Join(err, syncDir(part.Dir), syncDir(part.Copy), syncDir(filepath.Dir(part.Copy)))
+	return errors.Join(err, pgnode.SyncDir(part.Dir), pgnode.SyncDir(part.Copy), pgnode.SyncDir(filepath.Dir(part.Copy)))
 }
 
 // isThere is exists, but true also of a link that leads nowhere.

@@ -16,6 +16,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/local"
 	"holdfast/internal/tools/testkit"
@@ -83,7 +84,7 @@ func newNode(t *testing.T, version int, name string, change ...func(*engine.Opti
 	n.opts = n.Options()
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Logf("%s:\n%s%s", name, n.log.String(), n.Process().LogSince(n.Process().LogSize()-1200))
+			t.Logf("%s:\n%s%s", name, n.log.String(), n.Process.LogSince(n.Process.LogSize()-1200))
 		}
 		testkit.Must(t, n.Quit(context.Background()))
 		n.Close()
@@ -148,7 +149,7 @@ func (n *node) connect() *pgx.Conn {
 	config, err := pgx.ParseConfig("postgres://postgres@" + n.opts.Listen + "/app")
 	testkit.Must(n.t, err)
 	config.Password = n.opts.SuperuserPassword
-	conn, err := postgres.Connect(n.ctx, config)
+	conn, err := pgnode.Connect(n.ctx, config)
 	testkit.Must(n.t, err)
 	n.t.Cleanup(func() { conn.PgConn().Conn().Close() })
 	return conn
@@ -189,7 +190,7 @@ func (n *node) await(condition string) {
 // tendUntil is await, with the agent's calls of Status meanwhile.
 func (n *node) tendUntil(condition string) {
 	n.t.Helper()
-	conn, err := postgres.Connect(n.ctx, n.Admin())
+	conn, err := pgnode.Connect(n.ctx, n.Admin())
 	testkit.Must(n.t, err)
 	defer conn.Close(n.ctx)
 	testkit.Eventually(n.t, n.opts.Name+": "+condition, func() error {

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"path/filepath"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -25,9 +26,9 @@ const (
 )
 
 // mustReachOffset is that of minRecoveryPoint, which lies behind the copy of the last checkpoint.
-func (t tools) mustReachOffset() int {
+func mustReachOffset(t pgnode.Tools) int {
 	const firstWithLongerCheckpoint = 19
-	if t.version >= firstWithLongerCheckpoint {
+	if t.Version >= firstWithLongerCheckpoint {
 		return 144
 	}
 	return 136
@@ -60,20 +61,20 @@ func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Pos
 	if needs, err = m.src.reached(ctx); err != nil {
 		return needs, err
 	}
-	length, mustReachOffset := controlLength(control), m.tools.mustReachOffset()
+	length, mustReachOffset := controlLength(control), mustReachOffset(m.Tools)
 	binary.NativeEndian.PutUint32(control[stateOffset:], stoppedInRecovery)
 	binary.NativeEndian.PutUint64(control[mustReachOffset:], uint64(needs.LSN))
 	binary.NativeEndian.PutUint32(control[mustReachOffset+8:], uint32(needs.Epoch))
 	binary.NativeEndian.PutUint32(control[length:], crc32.Checksum(control[:length], castagnoli))
 	label := fmt.Appendf(nil, "START WAL LOCATION: %s (file %s)\nCHECKPOINT LOCATION: %s\nBACKUP METHOD: streamed\nBACKUP FROM: standby\n",
 		start.Redo, filepath.Base(m.segmentPath(start.At.Epoch, start.Redo, m.src.segmentSize)), start.At.LSN)
-	if err := errors.Join(m.tools.write(m.dataPath("backup_label"), label), m.tools.write(m.dataPath(controlFile), control)); err != nil {
+	if err := errors.Join(m.Tools.Write(m.DataPath("backup_label"), label), m.Tools.Write(m.DataPath(controlFile), control)); err != nil {
 		return needs, err
 	}
-	read, err := m.controlData(ctx)
+	read, err := m.ControlData(ctx)
 	end, _ := cluster.ParseLSN(read["Minimum recovery ending location"]) // zero is not what was written
-	if at := (cluster.Position{Epoch: read.number("Min recovery ending loc's timeline"), LSN: end}); err == nil && (read["Database cluster state"] != "shut down in recovery" || at != needs) {
-		err = fmt.Errorf("this holdfast does not know the control file of PostgreSQL %d; empty %s to have it copied afresh", m.tools.version, m.opts.DataDir)
+	if at := (cluster.Position{Epoch: read.Number("Min recovery ending loc's timeline"), LSN: end}); err == nil && (read["Database cluster state"] != "shut down in recovery" || at != needs) {
+		err = fmt.Errorf("this holdfast does not know the control file of PostgreSQL %d; empty %s to have it copied afresh", m.Tools.Version, m.Opts.DataDir)
 	}
 	return needs, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -23,9 +24,7 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	k.mu.Lock()
 	a, instance := k.settings, s.Instance()
 	k.mu.Unlock()
-	s.mu.Lock()
-	end := cluster.Position{Epoch: s.epoch}
-	s.mu.Unlock()
+	end := cluster.Position{Epoch: s.Leads()}
 	if last && (end.Epoch == 0 || instance == "") {
 		return s.checkLeftLog(ctx)
 	}
@@ -36,18 +35,18 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	defer giveUp(nil)
 	idle := time.AfterFunc(archiverPatience, func() { giveUp(errors.New("the archive takes no more")) })
 	defer idle.Stop()
-	conn := session{config: s.admin, rescue: s.rescue}
-	defer conn.close()
+	conn := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer conn.Close()
 
 	var err error
 	if last {
 		// Nothing is acknowledged from now on. Commits begin to wait once the checkpointer has read the setting.
 		nobody := role{quorum: &cluster.Quorum{Standbys: []string{"no standby"}, Need: 1}, epoch: end.Epoch}
-		err = errors.Join(s.writeRole(nobody), s.reload(), wait.Sleep(ctx, reloadMargin), conn.exec(ctx, lastWords))
+		err = errors.Join(s.writeRole(nobody), s.Reload(), wait.Sleep(ctx, reloadMargin), conn.Exec(ctx, lastWords))
 	}
 	var taken, refused int64
 	if err == nil {
-		err = conn.row(ctx, `select (pg_switch_wal() - '0/0')::int8, p.* from (`+archiverProgress+`) p`, &end.LSN, &taken, &refused)
+		err = conn.Row(ctx, `select (pg_switch_wal() - '0/0')::int8, p.* from (`+archiverProgress+`) p`, &end.LSN, &taken, &refused)
 	}
 	k.wakes.Store(true)
 	for refusing := false; err == nil; {
@@ -55,7 +54,7 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 			return nil
 		}
 		takenBefore, refusedBefore := taken, refused
-		switch err = errors.Join(wait.Sleep(ctx, 5*time.Millisecond), conn.row(ctx, archiverProgress, &taken, &refused)); {
+		switch err = errors.Join(wait.Sleep(ctx, 5*time.Millisecond), conn.Row(ctx, archiverProgress, &taken, &refused)); {
 		case taken != takenBefore:
 			refusing = false
 			idle.Reset(archiverPatience)

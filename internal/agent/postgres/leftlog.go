@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // Only a primary archives. Another server cannot do so in its place, since the crashed one may have had more in the same segment.
@@ -19,7 +21,7 @@ var lastWordsRecord = fmt.Appendf(nil, `MESSAGE non-transactional, prefix "holdf
 // checkLeftLog stops the server if it has to read the log.
 func (s *Server) checkLeftLog(ctx context.Context) error {
 	mark, known := s.readMark()
-	if !known || !exists(s.dataPath(archiversFile)) || exists(s.unfinishedPath()) || s.findsPrimary(ctx) {
+	if !known || !pgnode.Exists(s.DataPath(archiversFile)) || pgnode.Exists(s.unfinishedPath()) || s.findsPrimary(ctx) {
 		return nil
 	}
 	a, err := s.openArchive(ctx, s.serverArgs())
@@ -43,19 +45,19 @@ func (s *Server) checkLeftLog(ctx context.Context) error {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("no primary answers, and the archive may lack the commits from %s on, so keep %s until a primary has archived them",
-		mark.LSN, s.opts.DataDir), err)
+		mark.LSN, s.Opts.DataDir), err)
 }
 
 func (s *Server) findsPrimary(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, dropPatience)
+	ctx, cancel := context.WithTimeout(ctx, pgnode.Patience)
 	defer cancel()
-	peers := s.opts.Peers()
+	peers := s.Opts.Peers()
 	answers := make(chan bool, len(peers))
 	for _, addr := range peers {
 		go func() {
 			var leads bool
-			config, err := s.connConfig(addr)
-			answers <- err == nil && once(ctx, config, "select not pg_is_in_recovery()", &leads) == nil && leads
+			config, err := s.ConnConfig(addr)
+			answers <- err == nil && pgnode.Once(ctx, config, "select not pg_is_in_recovery()", &leads) == nil && leads
 		}()
 	}
 	for range peers {

@@ -1,16 +1,10 @@
 package postgres
 
 import (
-	"errors"
-	"fmt"
-	"os"
-	"strings"
 	"syscall"
-)
 
-// lifelineSearch is how many descriptors are looked at. The pipe is among the
-// first that the postmaster opens, after its listening sockets.
-const lifelineSearch = 128
+	"holdfast/internal/agent/postgres/pgnode"
+)
 
 // lifeline keeps backends from ever noticing that their postmaster has died. One
 // that notices stops waiting for the standbys, and so shows its unreplicated
@@ -29,38 +23,12 @@ func newLifeline() (lifeline, error) {
 
 // tie must follow the postmaster's start.
 func (l lifeline) tie(postmaster int) error {
-	pipes, err := openPipes(postmaster)
+	pipes, err := pgnode.OpenPipes(postmaster)
 	if err != nil {
 		return err
 	}
-	defer closeAll(pipes)
+	defer pgnode.CloseAll(pipes)
 	return l.keep(pipes...)
-}
-
-// openPipes opens those that a postmaster writes, through Linux's /proc. It leaves
-// out the logging collector's, which the postmaster writes as its standard error.
-func openPipes(postmaster int) (pipes []int, err error) {
-	for fd := 3; fd < lifelineSearch; fd++ {
-		path := fmt.Sprintf("/proc/%d/fd/%d", postmaster, fd)
-		target, _ := os.Readlink(path) // most are not open
-		// The link's own mode tells how the descriptor was opened.
-		if link, err := os.Lstat(path); err != nil || link.Mode()&0o200 == 0 || !strings.HasPrefix(target, "pipe:") {
-			continue
-		}
-		if pipe, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0); err == nil {
-			pipes = append(pipes, pipe)
-		}
-	}
-	if pipes == nil {
-		return nil, errors.New("its pipes cannot be opened through /proc")
-	}
-	return pipes, nil
-}
-
-func closeAll(files []int) {
-	for _, file := range files {
-		syscall.Close(file)
-	}
 }
 
 // keep holds files open for as long as any process of the server lives.

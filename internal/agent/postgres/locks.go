@@ -54,7 +54,7 @@ func (s *Server) tendLocks(ctx context.Context, status *cluster.Status, instance
 		return nil
 	}
 	history, unread := s.readHistory(k.epoch)
-	if err := k.Update(ctx, unread != nil || status.Replayed > history[len(history)-1].Start, s.status.row); err != nil {
+	if err := k.Update(ctx, unread != nil || status.Replayed > history[len(history)-1].Start, s.status.Row); err != nil {
 		return err
 	}
 	if len(k.held) > 0 {

@@ -4,63 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"strings"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // startServer runs the server below a gate on its log.
 func (s *Server) startServer(ctx context.Context, args []string) error {
 	for _, name := range loggate.Settings {
-		value, known, err := s.settingAtStart(ctx, name, args)
+		value, known, err := s.SettingAtStart(ctx, name, args)
 		if err != nil {
 			return err
 		}
 		if amended := loggate.Amend(name, value); known && amended != value {
-			s.opts.Log.Warn("overriding a server setting until the next start, since it would let a cancelled commit be shown too early", "setting", name, "from", value, "to", amended)
+			s.Opts.Log.Warn("overriding a server setting until the next start, since it would let a cancelled commit be shown too early", "setting", name, "from", value, "to", amended)
 			args = append(args, "-c", name+"="+amended)
 		}
 	}
-	gate, err := loggate.Prepare(s.tools.command(context.Background(), "postgres", args...))
+	gate, err := loggate.Prepare(s.Tools.Command(context.Background(), "postgres", args...))
 	if err != nil {
 		return err
 	}
 	defer gate.Close()
-	gate.Restamp(s.restampCommand(), s.opts.DataDir)
-	if s.opts.Carry != nil {
+	gate.Restamp(s.restampCommand(), s.Opts.DataDir)
+	if s.Opts.Carry != nil {
 		gate.HoldAlterSystem()
 	}
-	if err := errors.Join(removeIfExists(s.dataPath(loggate.Proposed)), s.clearBar()); err != nil { // its statement has ended with the last server
+	if err := errors.Join(pgnode.RemoveIfExists(s.DataPath(loggate.Proposed)), s.clearBar()); err != nil { // its statement has ended with the last server
 		return err
 	}
-	return s.process.StartBelow(gate.Cmd, func() (int, error) { return gate.Postmaster(ctx) })
-}
-
-// settingAtStart is the value that a server with those arguments would have. It is not known if the start will fail, with the reason in its log.
-func (s *Server) settingAtStart(ctx context.Context, name string, args []string) (value string, known bool, err error) {
-	output, err := s.tools.command(ctx, "postgres", append([]string{"-C", name}, args...)...).Output()
-	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.Exited() {
-		return "", false, nil
-	} else if err != nil {
-		return "", false, fmt.Errorf("read %s: %w", name, err)
-	}
-	return strings.TrimSpace(string(output)), true, nil
-}
-
-// Ungated says why the server has no working gate on its log, or returns "".
-func (s *Server) Ungated() string {
-	lack := loggate.Tend(s.process.PID())
-	s.lacksGate.Store(new(lack != ""))
-	return lack
-}
-
-// LacksGate is the last word of Ungated, which each Status asks.
-func (s *Server) LacksGate() bool {
-	if lacks := s.lacksGate.Load(); lacks != nil {
-		return *lacks
-	}
-	return s.Ungated() != ""
+	return s.Process.StartBelow(gate.Cmd, func() (int, error) { return gate.Postmaster(ctx) })
 }
 
 // loggingQuery lists the values that sessions begin with, and whose they are.
@@ -75,9 +50,9 @@ func (s *Server) Silenced(ctx context.Context) (faults []string, err error) {
 		return nil, nil
 	}
 	var settings []struct{ Name, Value, Owner string }
-	conn := session{config: s.admin, rescue: s.rescue}
-	defer conn.close()
-	err = conn.row(ctx, strings.ReplaceAll(loggingQuery, "$1", literal("{"+strings.Join(loggate.Settings, ",")+"}")), &settings)
+	conn := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer conn.Close()
+	err = conn.Row(ctx, strings.ReplaceAll(loggingQuery, "$1", pgconf.Literal("{"+strings.Join(loggate.Settings, ",")+"}")), &settings)
 	for _, v := range settings {
 		if amended := loggate.Amend(v.Name, v.Value); amended != v.Value {
 			faults = append(faults, fmt.Sprintf("%s has %s = %s, which keeps lines from holdfast-gate, so a commit can be shown before the standbys have it; set it to %s", v.Owner, v.Name, v.Value, amended))

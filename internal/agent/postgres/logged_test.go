@@ -116,10 +116,10 @@ func TestAStandbysSenderStartsOnlyOnceItsFormerOneHasGone(t *testing.T) {
 		}
 
 		const streams = "exists (select from pg_stat_replication where application_name = 'b@2' and state <> 'startup')"
-		offset := b.Process().LogSize()
+		offset := b.Process.LogSize()
 		b.follow(a.upstream(2))
 		testkit.Eventually(t, "the standby to be refused twice", func() error {
-			if a.want(streams, "false"); bytes.Count(b.Process().LogSince(offset), []byte("could not start WAL streaming")) < 2 {
+			if a.want(streams, "false"); bytes.Count(b.Process.LogSince(offset), []byte("could not start WAL streaming")) < 2 {
 				return errors.New("it has not been")
 			}
 			return nil
@@ -133,11 +133,11 @@ func TestAServerWithoutAGateSaysSo(t *testing.T) {
 	t.Parallel()
 	a := newNode(t, testkit.Versions[0], "a")
 	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
-	command, err := procfs.NewProc(a.Process().PID())
+	command, err := procfs.NewProc(a.Process.PID())
 	testkit.Must(t, err)
 	args, err := command.CmdLine()
 	testkit.Must(t, errors.Join(err, a.Quit(a.ctx)))
-	testkit.Must(t, a.Process().Start(a.Command(t.Context(), "postgres", append(args[1:], "-c", "log_replication_commands=off")...)))
+	testkit.Must(t, a.Process.Start(a.Command(t.Context(), "postgres", append(args[1:], "-c", "log_replication_commands=off")...)))
 	testkit.Eventually(t, "its status to say so", func() error {
 		if status, err := a.Status(a.ctx); err != nil || !strings.Contains(status.Warning, "started without holdfast-gate") {
 			return fmt.Errorf("the warning is %q, and the error %w", status.Warning, err)
@@ -163,7 +163,7 @@ func (n *node) upstream(epoch uint64) cluster.Upstream {
 // gate is the postmaster's parent.
 func (n *node) gate() int {
 	n.t.Helper()
-	postmaster, err := procfs.NewProc(n.Process().PID())
+	postmaster, err := procfs.NewProc(n.Process.PID())
 	testkit.Must(n.t, err)
 	stat, err := postmaster.Stat()
 	testkit.Must(n.t, err)

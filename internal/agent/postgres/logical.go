@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/logicalslot"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A logical slot's consumer follows a failover, so the slot would keep all log on the former primary
@@ -30,7 +32,7 @@ const (
 
 // markSlots comes before a stopped server is made a standby.
 func (s *Server) markSlots() error {
-	if exists(s.dataPath(standbySignal)) {
+	if pgnode.Exists(s.DataPath(pgnode.StandbySignal)) {
 		return nil
 	}
 	return s.addMarks(primaryMark, s.slotsWith("state"))
@@ -47,7 +49,7 @@ func (s *Server) markStandbySlots() error {
 
 // slotsWith names the slots that have such a file, apart from the agent's own.
 func (s *Server) slotsWith(file string) (slots []string) {
-	paths, _ := filepath.Glob(s.dataPath("pg_replslot", "*", file)) // fails only on a bad pattern
+	paths, _ := filepath.Glob(s.DataPath("pg_replslot", "*", file)) // fails only on a bad pattern
 	for _, path := range paths {
 		if slot := filepath.Base(filepath.Dir(path)); !strings.HasPrefix(slot, slotPrefix) && slot != archiveSlot && slot != anchorSlot {
 			slots = append(slots, slot)
@@ -56,7 +58,7 @@ func (s *Server) slotsWith(file string) (slots []string) {
 	return slots
 }
 
-func (s *Server) markPath(slot, mark string) string { return s.dataPath("pg_replslot", slot, mark) }
+func (s *Server) markPath(slot, mark string) string { return s.DataPath("pg_replslot", slot, mark) }
 
 // changeMarks passes over the slots that have been dropped since they were marked.
 func (s *Server) changeMarks(from, to string, slots []string) error {
@@ -70,8 +72,8 @@ func (s *Server) changeMarks(from, to string, slots []string) error {
 
 func (s *Server) addMarks(mark string, slots []string) error {
 	for _, slot := range slots {
-		if path := s.markPath(slot, mark); !exists(path) {
-			if err := s.tools.write(path, nil); err != nil && !errors.Is(err, fs.ErrNotExist) { // it has just been dropped
+		if path := s.markPath(slot, mark); !pgnode.Exists(path) {
+			if err := s.Tools.Write(path, nil); err != nil && !errors.Is(err, fs.ErrNotExist) { // it has just been dropped
 				return err
 			}
 		}
@@ -80,7 +82,7 @@ func (s *Server) addMarks(mark string, slots []string) error {
 }
 
 // dropStaleSlots comes before a barrier, so that no epoch opens with one, whichever agent has promoted the server.
-func (s *Server) dropStaleSlots(ctx context.Context, own *session) error {
+func (s *Server) dropStaleSlots(ctx context.Context, own *pgnode.Session) error {
 	if err := s.failover.lock(ctx); err != nil {
 		return err
 	}
@@ -94,8 +96,8 @@ func (s *Server) dropStaleSlots(ctx context.Context, own *session) error {
 		return err
 	}
 	unsafe := slices.DeleteFunc(slices.Clone(stale), func(slot string) bool { return slices.Contains(inherited, slot) })
-	err = own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return logicalslot.Drop(ctx, conn, s.opts.Log, unsafe)
+	err = own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return logicalslot.Drop(ctx, conn, s.Opts.Log, unsafe)
 	})
 	if err != nil {
 		return err
@@ -106,19 +108,19 @@ func (s *Server) dropStaleSlots(ctx context.Context, own *session) error {
 // dropStrandedSlots leaves one that is in use, as a standby allows from PostgreSQL 16 on.
 // One that came to this node as a copy is a copy again.
 func (s *Server) dropStrandedSlots(ctx context.Context) (err error) {
-	if s.opts.Leader() == nil {
+	if s.Opts.Leader() == nil {
 		return nil
 	}
 	for _, slot := range s.slotsWith(primaryMark) {
 		var stays, dropped bool
-		failure := once(ctx, s.admin, `select count(*) filter (where stays) > 0,
+		failure := pgnode.Once(ctx, s.Login, `select count(*) filter (where stays) > 0,
 			count(case when not stays and not active then pg_drop_replication_slot(slot_name)::text end) > 0
 			from (select *, slot_type = 'physical' or to_jsonb(s) @> '{"synced": true}' as stays from pg_replication_slots s) slots
-			where pg_is_in_recovery() and slot_name = `+literal(slot), &stays, &dropped)
+			where pg_is_in_recovery() and slot_name = `+pgconf.Literal(slot), &stays, &dropped)
 		if stays {
-			failure = removeIfExists(s.markPath(slot, primaryMark))
+			failure = pgnode.RemoveIfExists(s.markPath(slot, primaryMark))
 		} else if dropped {
-			s.opts.Log.Warn("dropped a logical slot that was left from this node's time as the primary", "slot", slot)
+			s.Opts.Log.Warn("dropped a logical slot that was left from this node's time as the primary", "slot", slot)
 		}
 		err = errors.Join(err, failure)
 	}

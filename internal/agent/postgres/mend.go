@@ -16,6 +16,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -32,7 +34,7 @@ const (
 // A backup has these directories empty, and none of these files.
 var (
 	emptied = []string{"pg_dynshmem", "pg_notify", "pg_replslot", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
-	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", tempPrefix, "lost+found", stampPrefix, keptPrefix, crashFile, stopFile, autoConf + ".tmp"}
+	omitted = []string{"postmaster.pid", "postmaster.opts", "backup_label", "backup_manifest", "tablespace_map", "pg_internal.init", pgnode.TempPrefix, "lost+found", stampPrefix, keptPrefix, crashFile, stopFile, pgconf.AutoConf + ".tmp"}
 )
 
 const listQuery = `select name, isdir, size, case when $1 = 'pg_tblspc' then pg_tablespace_location(substring(name from '^\d+$')::oid) end
@@ -81,7 +83,7 @@ func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 		return start, err
 	}
 	// pg_receivewal begins with the segment that it finds unfinished.
-	if err := errors.Join(m.emptyLog(), m.tools.write(m.dataPath(m.segmentAt(m.src, start.Redo)+".partial"), nil)); err != nil {
+	if err := errors.Join(m.emptyLog(), m.Tools.Write(m.DataPath(m.segmentAt(m.src, start.Redo)+".partial"), nil)); err != nil {
 		return start, err
 	}
 	group, copying := errgroup.WithContext(ctx)
@@ -89,7 +91,7 @@ func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 	defer enough()
 	// The source keeps no log for us, so it is taken as it comes. The server fetches the rest.
 	group.Go(func() error {
-		_, err := m.process.Run(m.tools.command(receiving, "pg_receivewal", "-D", m.LogDir(), "-d", m.toolSource(m.src.addr), "--no-loop", "--no-password"))
+		_, err := m.Process.Run(m.Tools.Command(receiving, "pg_receivewal", "-D", m.LogDir(), "-d", m.toolSource(m.src.addr), "--no-loop", "--no-password"))
 		if receiving.Err() != nil {
 			return nil
 		}
@@ -121,7 +123,7 @@ func (s *Server) emptyLog() error {
 	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", kept)); err != nil {
 		return err
 	}
-	return s.makeDir(s.dataPath("pg_wal", "archive_status"))
+	return s.makeDir(s.DataPath("pg_wal", "archive_status"))
 }
 
 // sealMend leaves the log as pg_basebackup would.
@@ -129,16 +131,16 @@ func (s *Server) sealMend() error {
 	names, err := s.walFiles()
 	for _, name := range names {
 		if strings.HasSuffix(name, ".partial") {
-			err = errors.Join(err, os.Remove(s.dataPath("pg_wal", name)))
+			err = errors.Join(err, os.Remove(s.DataPath("pg_wal", name)))
 		} else if len(name) == segmentNameLength || strings.HasSuffix(name, ".history") {
-			path := s.dataPath("pg_wal", name) // pg_receivewal has given it the source's mode
-			err = errors.Join(err, os.Chmod(path, s.tools.fileMode(path)), s.setStatus(name, done))
+			path := s.DataPath("pg_wal", name) // pg_receivewal has given it the source's mode
+			err = errors.Join(err, os.Chmod(path, s.Tools.FileMode(path)), s.setStatus(name, done))
 		}
 	}
-	if err == nil && s.tools.version >= firstWithSummaries {
-		err = s.makeDir(s.dataPath("pg_wal", "summaries"))
+	if err == nil && s.Tools.Version >= firstWithSummaries {
+		err = s.makeDir(s.DataPath("pg_wal", "summaries"))
 	}
-	return errors.Join(err, syncDir(s.LogDir()))
+	return errors.Join(err, pgnode.SyncDir(s.LogDir()))
 }
 
 const firstWithSummaries = 17
@@ -148,15 +150,15 @@ func (s *Server) makeDir(path string) error {
 		if err := errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700)); err != nil {
 			return err
 		}
-	} else if s.tools.owns(info) {
-		return os.Chmod(path, s.tools.dirMode()|info.Mode()&os.ModeSetgid)
+	} else if s.Tools.Owns(info) {
+		return os.Chmod(path, s.Tools.DirMode()|info.Mode()&os.ModeSetgid)
 	}
-	return errors.Join(s.tools.own(path), os.Chmod(path, s.tools.dirMode()))
+	return errors.Join(s.Tools.Own(path), os.Chmod(path, s.Tools.DirMode()))
 }
 
 // keepOnly removes all else from one of the data directory's own.
 func (s *Server) keepOnly(dir string, wanted map[string]bool) error {
-	entries, err := os.ReadDir(s.dataPath(dir))
+	entries, err := os.ReadDir(s.DataPath(dir))
 	for _, entry := range entries {
 		if wanted[entry.Name()] || entry.Name() == "lost+found" || isKept(entry.Name()) {
 			continue
@@ -164,13 +166,13 @@ func (s *Server) keepOnly(dir string, wanted map[string]bool) error {
 		if dir == "pg_tblspc" {
 			err = errors.Join(err, s.emptyTablespace(entry.Name()))
 		}
-		err = errors.Join(err, os.RemoveAll(s.dataPath(dir, entry.Name())))
+		err = errors.Join(err, os.RemoveAll(s.DataPath(dir, entry.Name())))
 	}
 	return err
 }
 
 func (m *mender) listFiles(ctx context.Context) (files []sourceFile, err error) {
-	err = m.src.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	err = m.src.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		m.dirs = nil
 		files, err = m.matchDir(ctx, conn, ".", false)
 		return err
@@ -190,7 +192,7 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		}
 	}
 	// Other releases may have their data in the same tablespace.
-	shared, ours := filepath.Dir(dir) == "pg_tblspc", fmt.Sprintf("PG_%d_", m.tools.version)
+	shared, ours := filepath.Dir(dir) == "pg_tblspc", fmt.Sprintf("PG_%d_", m.Tools.Version)
 	wanted := map[string]bool{}
 	entries = slices.DeleteFunc(entries, func(f sourceFile) bool {
 		wanted[f.Name] = filepath.IsLocal(f.Name) && (!shared || strings.HasPrefix(f.Name, ours)) && !isOmitted(f.Name)
@@ -205,14 +207,14 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		wanted[archiveSlot] = m.keepsBacklog
 	}
 	if !shared {
-		wanted[stampPrefix+m.opts.Name] = true
+		wanted[stampPrefix+m.Opts.Name] = true
 		if err := m.keepOnly(dir, wanted); err != nil {
 			return nil, err
 		}
 	}
 	for _, entry := range entries {
 		entry.Name = filepath.Join(dir, entry.Name)
-		path := m.dataPath(entry.Name)
+		path := m.DataPath(entry.Name)
 		_, notLink := os.Readlink(path)
 		var below []sourceFile
 		switch {
@@ -224,7 +226,7 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		case shared:
 			err = m.claimTablespace(ctx, conn, entry.Name, linked)
 		case notLink != nil && entry.Link != nil && filepath.IsAbs(*entry.Link):
-			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), m.tools.link(*entry.Link, path))
+			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), m.Tools.Link(*entry.Link, path))
 		default:
 			err = m.makeDir(path)
 		}
@@ -250,14 +252,14 @@ func (m *mender) matchFiles(ctx context.Context, files []sourceFile) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for range mendersAtOnce {
 		group.Go(func() error {
-			own := session{config: m.src.config}
-			defer own.close()
-			return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+			own := pgnode.Session{Config: m.src.Config}
+			defer own.Close()
+			return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 				for i := int(taken.Add(1)); i <= len(files); i = int(taken.Add(1)) {
 					if err := m.matchFile(ctx, conn, files[i-1]); err != nil {
 						return fmt.Errorf("%s: %w", files[i-1].Name, err)
 					}
-					syncs.Go(func() error { return syncDir(m.dataPath(files[i-1].Name)) })
+					syncs.Go(func() error { return pgnode.SyncDir(m.DataPath(files[i-1].Name)) })
 				}
 				return nil
 			})
@@ -265,7 +267,7 @@ func (m *mender) matchFiles(ctx context.Context, files []sourceFile) error {
 	}
 	err := group.Wait()
 	for _, dir := range m.dirs {
-		syncs.Go(func() error { return syncDir(m.dataPath(dir)) })
+		syncs.Go(func() error { return pgnode.SyncDir(m.DataPath(dir)) })
 	}
 	return errors.Join(err, syncs.Wait())
 }
@@ -273,8 +275,8 @@ func (m *mender) matchFiles(ctx context.Context, files []sourceFile) error {
 // openFile makes sure of a plain file that is the server's. One that is so already is not touched; see placed.
 func (m *mender) openFile(path string) (*os.File, error) {
 	info, err := os.Lstat(path)
-	mode := m.tools.fileMode(path)
-	if err == nil && info.Mode() == mode && m.tools.owns(info) {
+	mode := m.Tools.FileMode(path)
+	if err == nil && info.Mode() == mode && m.Tools.Owns(info) {
 		return os.OpenFile(path, os.O_RDWR, 0)
 	}
 	if err == nil && (!info.Mode().IsRegular() || os.Chmod(path, mode) != nil) {
@@ -286,7 +288,7 @@ func (m *mender) openFile(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(m.tools.own(path), file.Chmod(mode)); err != nil { // whatever the umask
+	if err := errors.Join(m.Tools.Own(path), file.Chmod(mode)); err != nil { // whatever the umask
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -294,7 +296,7 @@ func (m *mender) openFile(path string) (*os.File, error) {
 
 // matchFile reads a tail to the file's end, as a plain copy would. The log covers whatever happens to it meanwhile.
 func (m *mender) matchFile(ctx context.Context, conn *pgx.Conn, f sourceFile) error {
-	file, err := m.openFile(m.dataPath(f.Name))
+	file, err := m.openFile(m.DataPath(f.Name))
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // The server counts any WAL sender that has a standby's name. The gate lets no such sender begin. But one may have begun before
@@ -14,18 +17,18 @@ const namesakesQuery = `select string_agg(application_name, ' ') filter (where p
 
 // endNamesakes terminates the senders that would pass for a member's. Only the agents log in as their role.
 func (s *Server) endNamesakes(ctx context.Context, members []string) {
-	epoch, _ := s.epochs()
+	epoch, _ := s.Epochs()
 	if epoch == 0 {
 		return
 	}
 	var names []string
 	for _, member := range members {
-		names = append(names, literal(strings.ToLower(standbyName(member, epoch))))
+		names = append(names, pgconf.Literal(strings.ToLower(pgnode.StandbyName(member, epoch))))
 	}
 	var ended *string
-	if err := s.status.row(ctx, fmt.Sprintf(namesakesQuery, strings.Join(names, ",")), &ended); err != nil {
-		s.opts.Log.Debug("cannot list the WAL senders", "error", err)
+	if err := s.status.Row(ctx, fmt.Sprintf(namesakesQuery, strings.Join(names, ",")), &ended); err != nil {
+		s.Opts.Log.Debug("cannot list the WAL senders", "error", err)
 	} else if ended != nil {
-		s.opts.Log.Warn("ended a replication connection that has a standby's name", "application_name", *ended)
+		s.Opts.Log.Warn("ended a replication connection that has a standby's name", "application_name", *ended)
 	}
 }

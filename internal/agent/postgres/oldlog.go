@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -29,12 +30,12 @@ func (s *Server) stampOf(dir string) int64 {
 
 func (s *Server) setStamp(dir string, at int64) error {
 	path := s.stampPath(dir)
-	return errors.Join(s.makeStamp(dir), os.Chtimes(path, time.Time{}, time.Unix(at, 0)), syncDir(path))
+	return errors.Join(s.makeStamp(dir), os.Chtimes(path, time.Time{}, time.Unix(at, 0)), pgnode.SyncDir(path))
 }
 
 // tablesStamp is the newest stamp beside any table.
 func (s *Server) tablesStamp() (newest int64) {
-	for _, dir := range append(s.tablespaces("*"), s.opts.DataDir) {
+	for _, dir := range append(s.tablespaces("*"), s.Opts.DataDir) {
 		newest = max(newest, s.stampOf(dir))
 	}
 	return newest
@@ -42,14 +43,14 @@ func (s *Server) tablesStamp() (newest int64) {
 
 func (s *Server) checkLogStamp() error {
 	if log := s.stampOf(s.LogDir()); log != 0 && log < s.tablesStamp() {
-		return fmt.Errorf("%w: the disk of %s is older than that of some tables", errBadData, s.LogDir())
+		return fmt.Errorf("%w: the disk of %s is older than that of some tables", pgnode.ErrBadData, s.LogDir())
 	}
 	return nil
 }
 
 // forgetLogStamp is for a database that has been put together from others' files.
 func (s *Server) forgetLogStamp() error {
-	return errors.Join(removeIfExists(s.stampPath(s.LogDir())), syncDir(s.LogDir()))
+	return errors.Join(pgnode.RemoveIfExists(s.stampPath(s.LogDir())), pgnode.SyncDir(s.LogDir()))
 }
 
 // recentBytes is how much of the tables is read at least, the files that changed last first.
@@ -85,7 +86,7 @@ func (s *Server) pagesBeyond(ctx context.Context, names []string, pageSize int64
 		if ctx.Err() != nil {
 			break
 		}
-		newestLogged, newest := newestPage(s.dataPath(name), place, chunk, int(pageSize))
+		newestLogged, newest := newestPage(s.DataPath(name), place, chunk, int(pageSize))
 		if newestLogged > place {
 			logged[name] = newestLogged
 		}
@@ -114,12 +115,12 @@ func (l *ownLog) recentTables() (names []string) {
 
 // lastWrite is zero if the log has been put back with new times, as its stamp shows.
 func (l *ownLog) lastWrite() (last time.Time) {
-	if exists(l.stampPath(l.LogDir())) && l.stampOf(l.LogDir()) == 0 {
+	if pgnode.Exists(l.stampPath(l.LogDir())) && l.stampOf(l.LogDir()) == 0 {
 		return last
 	}
 	names, _ := l.walFiles() // without a log, every file is later
 	for _, name := range names {
-		if at := changedAt(l.dataPath("pg_wal", name)); len(name) == segmentNameLength && at.After(last) {
+		if at := changedAt(l.DataPath("pg_wal", name)); len(name) == segmentNameLength && at.After(last) {
 			last = at
 		}
 	}

@@ -46,7 +46,7 @@ func TestAFormerPrimaryWhoseLogComesBackOldIsCopiedAfresh(t *testing.T) {
 		// The pages are on the disk, and the checkpoint has not ended.
 		a.exec(locally, "delete from t", "checkpoint")
 		a.awaitStamps()
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), a.Write(control, before)))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx), a.Write(control, before)))
 		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
 		up := b.promote(3)
 
@@ -105,7 +105,7 @@ func TestANewIndexDoesNotPassForLostLog(t *testing.T) {
 		a.awaitReplay(b)
 		b.settle()
 		_, err := a.connect().Exec(a.ctx, "begin; create index on t (id); create index on filled (id)")
-		testkit.Must(t, errors.Join(err, a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+		testkit.Must(t, errors.Join(err, a.Stop(a.ctx), a.Process.Stop(a.ctx)))
 		testkit.Must(t, errors.Join(os.RemoveAll(a.DataPath("pg_wal")), os.Rename(snapshot, a.DataPath("pg_wal"))))
 		if a.Diverged(a.ctx, system, b.promote(3).History) {
 			t.Error("it would be rebuilt")
@@ -188,7 +188,7 @@ func (n *node) loseLogAfter(work func()) {
 	before, err := os.ReadFile(control)
 	testkit.Must(n.t, errors.Join(err, exec.Command("cp", "-a", n.DataPath("pg_wal"), snapshot).Run()))
 	work()
-	testkit.Must(n.t, errors.Join(n.Stop(n.ctx), n.Process().Stop(n.ctx), n.Write(control, before)))
+	testkit.Must(n.t, errors.Join(n.Stop(n.ctx), n.Process.Stop(n.ctx), n.Write(control, before)))
 	testkit.Must(n.t, errors.Join(os.RemoveAll(n.DataPath("pg_wal")), os.Rename(snapshot, n.DataPath("pg_wal"))))
 }
 
@@ -262,7 +262,7 @@ func TestAnEmptiedFileShowsWhatALogHasLost(t *testing.T) {
 		a.exec("create table cut as select 1 id", "create table vacuumed as table cut", "create table lost as table cut", "create unlogged table scratch as table cut", "checkpoint")
 		a.exec("create table fresh (id int)", "truncate cut, scratch", "delete from vacuumed", "vacuum vacuumed")
 		// A loss of power can take the log's times back, since its flushes leave those out.
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx)))
 		segments, _ := filepath.Glob(a.DataPath("pg_wal/0*"))
 		for _, segment := range segments {
 			testkit.Must(t, os.Chtimes(segment, time.Time{}, time.Unix(1, 0)))

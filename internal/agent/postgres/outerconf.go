@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // Debian keeps a server's settings outside its data directory, where no standby or backup would get them. Among them is what initdb
@@ -26,7 +28,7 @@ const (
 	outerConfQuery = `select coalesce(json_agg(json_build_object('Name', encode(convert_to(name, getdatabaseencoding()), 'base64'),
     'Value', encode(convert_to(setting, getdatabaseencoding()), 'base64')) order by seqno), '[]')
   from pg_file_settings, (` + namesQuery + `) names(known, custom)
-  where lower(name collate "C") = any (known || custom collate "C") and sourcefile <> current_setting('config_file') and sourcefile not like '%/` + autoConf + `'`
+  where lower(name collate "C") = any (known || custom collate "C") and sourcefile <> current_setting('config_file') and sourcefile not like '%/` + pgconf.AutoConf + `'`
 )
 
 var (
@@ -39,31 +41,31 @@ func (s *Server) outerConf(hasOwn bool) (path string) {
 	if !s.ranOutside() {
 		return ""
 	}
-	line, _ := os.ReadFile(s.dataPath(lastStartFile)) // it has just been read
+	line, _ := os.ReadFile(s.DataPath(lastStartFile)) // it has just been read
 	if match := confArgument.FindSubmatch(line); match != nil {
 		path = string(match[1])
 	} else if match := dirArgument.FindSubmatch(line); match != nil && !hasOwn {
 		path = filepath.Join(string(match[1]), usersConf)
 	}
 	outer, err := os.Stat(path)
-	if own, _ := os.Stat(s.dataPath(usersConf)); os.SameFile(own, outer) || hasOwn && (err != nil || !filepath.IsAbs(path)) {
+	if own, _ := os.Stat(s.DataPath(usersConf)); os.SameFile(own, outer) || hasOwn && (err != nil || !filepath.IsAbs(path)) {
 		return ""
 	}
 	return path
 }
 
 func (s *Server) takeOverOuterConf(ctx context.Context) error {
-	text, _ := os.ReadFile(s.dataPath(usersConf)) // it need not exist
+	text, _ := os.ReadFile(s.DataPath(usersConf)) // it need not exist
 	outer := s.outerConf(len(text) > 0)
 	if outer == "" || bytes.Contains(text, []byte(outerConfHeading)) {
 		return nil
 	}
-	if !filepath.IsAbs(outer) || !exists(outer) {
+	if !filepath.IsAbs(outer) || !pgnode.Exists(outer) {
 		return fmt.Errorf("%s last ran with the settings in %s, which cannot be found; put those that its applications know, such as timezone and default_text_search_config, in %s",
-			s.opts.DataDir, outer, s.dataPath(usersConf))
+			s.Opts.DataDir, outer, s.DataPath(usersConf))
 	}
-	path := s.serverPath("outer.conf")
-	if err := s.tools.writeQuickly(path, "include "+quote(outer)+"\n"+formatSettings(s.opts.Settings)); err != nil {
+	path := s.ServerPath("outer.conf")
+	if err := s.Tools.WriteQuickly(path, "include "+pgconf.Quote(outer)+"\n"+pgconf.Format(s.Opts.Settings)); err != nil {
 		return err
 	}
 	answers, err := s.askAloneWith(ctx, []string{"-c", "config_file=" + path, "-c", "lc_messages=C"}, outerConfQuery)
@@ -76,35 +78,35 @@ func (s *Server) takeOverOuterConf(ctx context.Context) error {
 	}
 	taken := map[string]string{}
 	for _, setting := range settings {
-		if name := foldName(string(setting.Name)); !slices.Contains(loggate.Settings, name) {
+		if name := pgconf.FoldName(string(setting.Name)); !slices.Contains(loggate.Settings, name) {
 			taken[name] = string(setting.Value)
 		}
 	}
-	s.opts.Log.Info("copying the settings that bear on answers into the data directory", "from", outer)
-	return s.tools.write(s.dataPath(usersConf), append(text, outerConfHeading+formatSettings(taken)...))
+	s.Opts.Log.Info("copying the settings that bear on answers into the data directory", "from", outer)
+	return s.Tools.Write(s.DataPath(usersConf), append(text, outerConfHeading+pgconf.Format(taken)...))
 }
 
 // checkBackupsConf refuses a backup of such a server, which does not name the file, unless the operator has seen to the settings.
 func (s *Server) checkBackupsConf() error {
-	if exists(s.dataPath(usersConf)) || exists(s.dataPath(formatFile)) || s.opts.Settings["timezone"] != "" {
+	if pgnode.Exists(s.DataPath(usersConf)) || pgnode.Exists(s.DataPath(formatFile)) || s.Opts.Settings["timezone"] != "" {
 		return nil
 	}
 	return fmt.Errorf("the backup in %s has no %s, as in Debian's layout, so its time zone and the like would change; "+
-		"put the settings that its applications know in agent.settings, timezone among them, or in %s", s.opts.DataDir, usersConf, s.dataPath(usersConf))
+		"put the settings that its applications know in agent.settings, timezone among them, or in %s", s.Opts.DataDir, usersConf, s.DataPath(usersConf))
 }
 
 // keepStockDefaults has an outside database keep PostgreSQL's own defaults, where the agent's differ and bear on answers.
 // They go first in its file, so that whatever sets them outranks them.
 func (s *Server) keepStockDefaults() error {
-	text, _ := os.ReadFile(s.dataPath(usersConf)) // without it, nothing is known
+	text, _ := os.ReadFile(s.DataPath(usersConf)) // without it, nothing is known
 	upgraded := s.archive.asked.note != "" || s.skipMark(recoverySignal) != nil
-	if len(text) == 0 || upgraded || exists(s.dataPath(formatFile)) || bytes.Contains(text, []byte(ownConfNote)) {
+	if len(text) == 0 || upgraded || pgnode.Exists(s.DataPath(formatFile)) || bytes.Contains(text, []byte(ownConfNote)) {
 		return nil
 	}
-	stock, set := map[string]string{"timezone": "GMT", "default_text_search_config": "pg_catalog.simple"}, parseOverrides(text)
+	stock, set := map[string]string{"timezone": "GMT", "default_text_search_config": "pg_catalog.simple"}, pgconf.Parse(text)
 	if maps.DeleteFunc(stock, func(name, _ string) bool { return set[name] != "" }); len(stock) == 0 {
 		return nil
 	}
 	const heading = "# The agent has added these defaults of PostgreSQL's, since its own differ.\n"
-	return s.tools.write(s.dataPath(usersConf), append([]byte(heading+formatSettings(stock)+"\n"), text...))
+	return s.Tools.Write(s.DataPath(usersConf), append([]byte(heading+pgconf.Format(stock)+"\n"), text...))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -25,13 +26,13 @@ func mayFound(r cluster.Record) bool { return r.Epoch == 0 || len(r.Members) == 
 
 // ranOutside reports whether somebody else was the last to start the server, and as a primary.
 func (s *Server) ranOutside() bool {
-	line, err := os.ReadFile(s.dataPath(lastStartFile))
-	return err == nil && !exists(s.dataPath(standbySignal)) && !strings.Contains(string(line), `"restart_after_crash=off"`)
+	line, err := os.ReadFile(s.DataPath(lastStartFile))
+	return err == nil && !pgnode.Exists(s.DataPath(pgnode.StandbySignal)) && !strings.Contains(string(line), `"restart_after_crash=off"`)
 }
 
 // takeBack decides about a stopped server that ranOutside, and reports whether it counts as a database.
 func (s *Server) takeBack(ctx context.Context) (bool, error) {
-	record, err := s.opts.Record(ctx)
+	record, err := s.Opts.Record(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -50,18 +51,18 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 
 func (s *Server) errFounded(what string) error {
 	return fmt.Errorf("%s %s; to make it the cluster's database, stop all agents, and delete everything else in every agent.dir and data_dir; "+
-		"to give it up, empty it", s.opts.DataDir, what)
+		"to give it up, empty it", s.Opts.DataDir, what)
 }
 
 // toldToLead reports whether the agent has promoted the running server, or has begun to.
 func (s *Server) toldToLead() bool {
-	text, _ := os.ReadFile(s.serverPath("role.conf")) // a running server has one
+	text, _ := os.ReadFile(s.ServerPath("role.conf")) // a running server has one
 	return !strings.Contains(string(text), role{}.standbyNames())
 }
 
 // disown keeps a database out of elections until it has been compared with the primary's.
 func (s *Server) disown(why string) error {
-	s.opts.Log.Warn(why + ", and will be copied afresh")
+	s.Opts.Log.Warn(why + ", and will be copied afresh")
 	return s.writeProgress(progress{Stage: disowned, ownOverrides: s.readProgress().ownOverrides, Promoted: why == promotedByHand})
 }
 
@@ -73,26 +74,26 @@ func (s *Server) inspectUnfinished(ctx context.Context) (cluster.Found, error) {
 	if err := s.Stop(ctx); err != nil || s.isAttempt(ctx) {
 		return cluster.Found{}, err
 	}
-	switch record, err := s.opts.Record(ctx); {
+	switch record, err := s.Opts.Record(ctx); {
 	case err != nil:
 		return cluster.Found{}, err
 	case record.Epoch == 0 && s.readProgress().Stage == disowned:
 		return cluster.Found{HasData: true}, errors.Join(s.strayServer(), s.finishData())
 	case record.Claimed == 0:
 		return cluster.Found{}, fmt.Errorf("the agent was interrupted while it created or copied a database; if %s is another directory, or holds another database now, delete %s; "+
-			"a copy that was not finished is of no use, and must be emptied", s.opts.DataDir, s.unfinishedPath())
+			"a copy that was not finished is of no use, and must be emptied", s.Opts.DataDir, s.unfinishedPath())
 	}
 	return cluster.Found{}, nil
 }
 
 // isAttempt reports whether the data directory is empty, or has been begun by initdb and never used.
 func (s *Server) isAttempt(ctx context.Context) bool {
-	if entries, _ := os.ReadDir(s.opts.DataDir); !slices.ContainsFunc(entries, s.isContent) {
+	if entries, _ := os.ReadDir(s.Opts.DataDir); !slices.ContainsFunc(entries, s.isContent) {
 		return true
 	}
-	if !exists(s.LogDir()) || exists(s.dataPath(lastStartFile)) || exists(s.dataPath(standbySignal)) || s.isBackup() {
+	if !pgnode.Exists(s.LogDir()) || pgnode.Exists(s.DataPath(lastStartFile)) || pgnode.Exists(s.DataPath(pgnode.StandbySignal)) || s.isBackup() {
 		return false
 	}
-	control, _ := s.controlData(ctx) // initdb writes it late
-	return control.number("Latest checkpoint's TimeLineID") <= 1 && !s.mayAdopt()
+	control, _ := s.ControlData(ctx) // initdb writes it late
+	return control.Number("Latest checkpoint's TimeLineID") <= 1 && !s.mayAdopt()
 }

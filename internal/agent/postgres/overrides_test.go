@@ -1,6 +1,10 @@
 package postgres
 
-import "testing"
+import (
+	"testing"
+
+	"holdfast/internal/agent/postgres/pgconf"
+)
 
 func TestALineWrittenByHandMeansTheSameToAlterSystem(t *testing.T) {
 	for line, want := range map[string]string{
@@ -14,7 +18,7 @@ func TestALineWrittenByHandMeansTheSameToAlterSystem(t *testing.T) {
 		`search_path = 'App, "App"' # z`: `E'app', E'App'`,
 	} {
 		var got string
-		for name, value := range parseOverrides([]byte(line)) {
+		for name, value := range pgconf.Parse([]byte(line)) {
 			got = arguments(name, value)
 		}
 		if got != want {
@@ -28,7 +32,7 @@ func TestWhichOverridesAreShared(t *testing.T) {
 		"include_vat.rate": true, "recovery_target.days": true, "ssl_app.key_file": true, "unix_socket_app.path": true,
 		"include": false, "include_dir": false, "recovery_target_action": false, "ssl_key_file": false, "sync_replication_slots": false,
 	} {
-		if got := len(overrides{name: "'on'"}.shared()) == 1; got != want {
+		if got := len(pgconf.Values{name: "'on'"}.Shared()) == 1; got != want {
 			t.Errorf("%s is shared: %t", name, got)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control/pgservices"
 	"holdfast/internal/shared/wait"
@@ -16,9 +18,6 @@ import (
 
 // reloadMargin is time for every sender of log to act on a signal that it has been sent.
 const reloadMargin = 100 * time.Millisecond
-
-// emptyCommit writes log, and needs no table.
-const emptyCommit = "select pg_logical_emit_message(true, 'holdfast', '')"
 
 // Promote implements engine.Engine.
 func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quorum) (cluster.History, error) {
@@ -83,45 +82,41 @@ func (s *Server) endRecovery(ctx context.Context, r role) error {
 		return err
 	}
 	// Waiting inside pg_promote would poll only ten times a second.
-	if err := s.ops.exec(ctx, "select pg_promote(false)"); err != nil {
+	if err := s.ops.Exec(ctx, "select pg_promote(false)"); err != nil {
 		return err
 	}
-	return s.ops.urge(ctx, "select not pg_is_in_recovery()", summarizer)
+	return s.ops.Urge(ctx, "select not pg_is_in_recovery()", summarizer)
 }
 
 func (s *Server) applyRole(ctx context.Context, r role) error {
 	if err := s.enforce(ctx, r); err != nil {
 		return err
 	}
-	return s.ops.await(ctx, "select current_setting('synchronous_standby_names') = "+literal(r.standbyNames()))
+	return s.ops.Await(ctx, "select current_setting('synchronous_standby_names') = "+pgconf.Literal(r.standbyNames()))
 }
 
 // SetQuorum implements engine.Engine.
 func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 	var before string
-	if err := s.ops.row(ctx, "select current_setting('synchronous_standby_names')", &before); err != nil {
+	if err := s.ops.Row(ctx, "select current_setting('synchronous_standby_names')", &before); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	r := role{quorum: &quorum, epoch: s.epoch}
-	s.mu.Unlock()
+	r := role{quorum: &quorum, epoch: s.Leads()}
 	if err := s.withoutChosenStandbys(ctx, func() error { return errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)) }); err != nil {
 		return err
 	}
 	if before == "" && quorum.Need > 0 {
 		// Commits begin to wait only once the checkpointer has read the setting.
-		return s.ops.exec(ctx, "checkpoint")
+		return s.ops.Exec(ctx, "checkpoint")
 	}
 	return nil
 }
 
 // Brake implements engine.Braker.
 func (s *Server) Brake(quorum cluster.Quorum, delay time.Duration) {
-	s.mu.Lock()
-	r := role{quorum: &quorum, epoch: s.epoch, brake: delay}
-	s.mu.Unlock()
-	if err := errors.Join(s.writeRole(r), s.reload()); err != nil {
-		s.opts.Log.Warn("cannot change the delay of commits", "error", err)
+	r := role{quorum: &quorum, epoch: s.Leads(), brake: delay}
+	if err := errors.Join(s.writeRole(r), s.Reload()); err != nil {
+		s.Opts.Log.Warn("cannot change the delay of commits", "error", err)
 	}
 }
 
@@ -130,7 +125,7 @@ func (s *Server) Barrier(ctx context.Context) error {
 	instance := s.Instance()
 	err := s.commitBarrier(ctx)
 	if err == nil {
-		_ = s.barTablespaces(s.opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
+		_ = s.barTablespaces(s.Opts.SharesFiles()) // ahead of the first client; Status tries again, and reports
 		s.unhush(instance)
 	}
 	return err
@@ -138,16 +133,16 @@ func (s *Server) Barrier(ctx context.Context) error {
 
 func (s *Server) commitBarrier(ctx context.Context) error {
 	s.raiseWhileHushed(ctx)
-	own := session{config: s.admin, rescue: s.rescue, spares: s.spares}
-	defer own.close()
+	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue, Spares: s.spares}
+	defer own.Close()
 	if err := s.dropStaleSlots(ctx, &own); err != nil {
 		return err
 	}
 	if _, err := s.ListSlots(ctx); err != nil {
 		return err
 	}
-	return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		_, err := pgservices.Confirm(ctx, conn.PgConn(), emptyCommit)
+	return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := pgservices.Confirm(ctx, conn.PgConn(), pgnode.EmptyCommit)
 		return err
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/priority"
 )
 
@@ -18,7 +19,7 @@ const prioritiesInterval = 200 * time.Millisecond
 const urgencyQuery = `
 select json_object_agg(pid, backend_type in ('startup', 'walreceiver', 'walwriter')
        or usesysid is not distinct from '` + engine.AgentRole + `'::regrole
-          and (application_name = '` + agentName + `' or backend_type = 'walsender' and application_name <> '` + rebuildName + `'))
+          and (application_name = '` + pgnode.AgentName + `' or backend_type = 'walsender' and application_name <> '` + rebuildName + `'))
   from pg_stat_get_activity(null) where usesysid is not null or backend_type not in ('client backend', 'walsender')`
 
 // priorities is what the agent has done about the classes of its server's processes.
@@ -31,12 +32,12 @@ type priorities struct {
 
 // tendPriorities gives each new process its class.
 func (s *Server) tendPriorities(ctx context.Context, instance string) {
-	p, postmaster := &s.priorities, s.process.PID()
+	p, postmaster := &s.priorities, s.Process.PID()
 	if postmaster == 0 || time.Since(p.at) < prioritiesInterval {
 		return
 	}
 	var classes map[int]priority.Class
-	if p.at = time.Now(); s.status.row(ctx, urgencyQuery, &classes) != nil { // the next Status fails too
+	if p.at = time.Now(); s.status.Row(ctx, urgencyQuery, &classes) != nil { // the next Status fails too
 		return
 	}
 	var trouble error
@@ -66,6 +67,6 @@ func (s *Server) tendPriorities(ctx context.Context, instance string) {
 	}
 	if p.done = done; trouble != nil && !p.warned {
 		p.warned = true
-		s.opts.Log.Warn("cannot set the priority of the server's processes, so a busy server can starve this agent; run it as the server's user, or with CAP_SYS_NICE", "error", trouble)
+		s.Opts.Log.Warn("cannot set the priority of the server's processes, so a busy server can starve this agent; run it as the server's user, or with CAP_SYS_NICE", "error", trouble)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -51,8 +53,8 @@ func (p *profile) bearsOnAnswers(name string) bool {
 
 // readProfile asks through a replication connection, the only kind that has no defaults of a role or a database.
 func (s *Server) readProfile(ctx context.Context, custom []string) (*profile, error) {
-	p := &profile{applied: digest(s.readOverrides().shared()), edited: s.edited("postgresql.conf")}
-	return p, p.read(ctx, s.admin, map[string]string{"replication": "true"}, custom)
+	p := &profile{applied: digest(s.readOverrides().Shared()), edited: s.edited("postgresql.conf")}
+	return p, p.read(ctx, s.Login, map[string]string{"replication": "true"}, custom)
 }
 
 // Answers is the settings in force that bear on what a client is told, on a server that another program runs.
@@ -91,14 +93,14 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 	p.answers, p.sizes = map[string]string{}, map[string]uint64{}
 	names := admin.Copy()
 	names.RuntimeParams["lc_messages"] = "C" // the categories are translated
-	if err := once(ctx, names, namesQuery+","+collationColumns, &p.known, &p.custom, &p.collations.Libc, &p.collations.ICU); err != nil {
+	if err := pgnode.Once(ctx, names, namesQuery+","+collationColumns, &p.known, &p.custom, &p.collations.Libc, &p.collations.ICU); err != nil {
 		return err
 	}
 	p.custom = slices.DeleteFunc(slices.Concat(p.custom, custom), func(name string) bool { return !isCustom(name) })
 	p.custom = slices.Compact(slices.Sorted(slices.Values(p.custom)))
 
 	config := admin.Config.Copy()
-	config.RuntimeParams = map[string]string{"application_name": agentName}
+	config.RuntimeParams = map[string]string{"application_name": pgnode.AgentName}
 	maps.Copy(config.RuntimeParams, startup)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
@@ -111,14 +113,14 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 	}
 	values := map[string]string{}
 	for _, row := range all[0].Rows {
-		values[foldName(string(row[0]))] = string(row[1])
+		values[pgconf.FoldName(string(row[0]))] = string(row[1])
 	}
 	for _, name := range p.custom {
 		const undefinedObject = "42704"
 		one, err := conn.Exec(ctx, "SHOW "+identifier(name)).ReadAll()
 		if err == nil {
 			values[name] = string(one[0].Rows[0][0])
-		} else if !hasCode(err, undefinedObject) {
+		} else if !pgnode.HasCode(err, undefinedObject) {
 			return err
 		}
 	}
@@ -127,7 +129,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 			p.answers[name] = strconv.QuoteToASCII(values[name])
 		}
 	}
-	for name := range sizes {
+	for name := range pgconf.Sizes {
 		p.sizes[name], _ = strconv.ParseUint(values[name], 10, 64) // digits
 	}
 	p.archiveMode = values["archive_mode"]
@@ -135,7 +137,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 }
 
 func digest(settings map[string]string) string {
-	return fmt.Sprintf("%.12x", sha256.Sum256(overrides(settings).text()))
+	return fmt.Sprintf("%.12x", sha256.Sum256(pgconf.Values(settings).Text()))
 }
 
 // differences names the settings that are not the same in both. It gives no values, which may be secrets.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -45,7 +46,7 @@ type progress struct {
 
 // unfinishedPath exists while the data directory is being created or replaced.
 // What lies there meanwhile is no database, whatever it looks like.
-func (s *Server) unfinishedPath() string { return s.serverPath("unfinished") }
+func (s *Server) unfinishedPath() string { return s.ServerPath("unfinished") }
 
 func (s *Server) readProgress() (p progress) {
 	if text, err := os.ReadFile(s.unfinishedPath()); err != nil || json.Unmarshal(text, &p) != nil {
@@ -60,17 +61,17 @@ func (s *Server) writeProgress(p progress) error {
 	if err != nil {
 		return err
 	}
-	return s.tools.write(s.unfinishedPath(), text)
+	return s.Tools.Write(s.unfinishedPath(), text)
 }
 
 // placed changes if somebody puts other files in the data directory. A rebuild leaves this one alone.
 func (s *Server) placed() int64 {
 	var stat syscall.Stat_t
-	_ = syscall.Stat(s.dataPath("PG_VERSION"), &stat) // zero if it is missing
+	_ = syscall.Stat(s.DataPath("PG_VERSION"), &stat) // zero if it is missing
 	return stat.Ctim.Nano()
 }
 
 func (s *Server) finishData() error {
 	// An earlier release kept the diverged log in undo.
-	return errors.Join(removeIfExists(s.stampsPath(), s.pageCheckPath(), s.adoptedPath()), os.Remove(s.unfinishedPath()), syncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.serverPath("undo")))
+	return errors.Join(pgnode.RemoveIfExists(s.stampsPath(), s.pageCheckPath(), s.adoptedPath()), os.Remove(s.unfinishedPath()), pgnode.SyncDir(filepath.Dir(s.unfinishedPath())), os.RemoveAll(s.ServerPath("undo")))
 }

@@ -105,7 +105,7 @@ func TestFollowerShortOfTheForkHoldsTheOldEpoch(t *testing.T) {
 
 		c.follow(up)
 		testkit.Eventually(t, "the follower aims at the new timeline", func() error {
-			if !strings.Contains(string(c.Process().LogSince(0)), "new target timeline is 3") {
+			if !strings.Contains(string(c.Process.LogSince(0)), "new target timeline is 3") {
 				return errors.New("not yet")
 			}
 			return nil

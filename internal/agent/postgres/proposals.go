@@ -10,6 +10,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
 )
 
 // A primary's gate holds ALTER SYSTEM, whoever runs it, before it has taken effect. The agent publishes the
@@ -19,9 +20,9 @@ import (
 var hostBound = regexp.MustCompile(`^(max_stack_depth|lc_\w+|(log_)?timezone|timezone_abbreviations)$`)
 
 // readProposed is readOverrides with the effect of a statement that the gate holds.
-func (s *Server) readProposed() (_ overrides, held bool) {
-	if text, err := os.ReadFile(s.dataPath(loggate.Proposed)); err == nil {
-		return parseOverrides(text), true
+func (s *Server) readProposed() (_ pgconf.Values, held bool) {
+	if text, err := os.ReadFile(s.DataPath(loggate.Proposed)); err == nil {
+		return pgconf.Parse(text), true
 	}
 	return s.readOverrides(), false
 }
@@ -29,13 +30,13 @@ func (s *Server) readProposed() (_ overrides, held bool) {
 // startDeciding follows the sight of a held statement. The caller holds the lock of sharing.
 func (s *Server) startDeciding() {
 	k := &s.sharing
-	if k.deciding || s.opts.Carry == nil {
+	if k.deciding || s.Opts.Carry == nil {
 		return
 	}
 	k.deciding = true
 	go func() {
 		if err := s.decide(); err != nil {
-			s.opts.Log.Warn("an ALTER SYSTEM fails", "error", err)
+			s.Opts.Log.Warn("an ALTER SYSTEM fails", "error", err)
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -46,7 +47,7 @@ func (s *Server) startDeciding() {
 }
 
 func (s *Server) decide() error {
-	path := s.dataPath(loggate.Proposed)
+	path := s.DataPath(loggate.Proposed)
 	file, err := os.Open(path) // while it is open, no later proposal can pass for the same file
 	if err != nil {
 		return nil //nolint:nilerr // it has been decided
@@ -56,14 +57,14 @@ func (s *Server) decide() error {
 	if err != nil {
 		return err
 	}
-	proposed := parseOverrides(text).shared()
-	if changed := differences(s.readOverrides().shared(), proposed); len(changed) > 0 {
+	proposed := pgconf.Parse(text).Shared()
+	if changed := differences(s.readOverrides().Shared(), proposed); len(changed) > 0 {
 		set := slices.DeleteFunc(changed, func(name string) bool { return proposed[name] == "" })
 		ctx, cancel := context.WithTimeout(context.Background(), loggate.ProposalPatience*9/10)
 		defer cancel()
-		err = s.opts.Carry(ctx, engine.Proposal{Settings: set, NeedsAll: slices.ContainsFunc(set, hostBound.MatchString)})
+		err = s.Opts.Carry(ctx, engine.Proposal{Settings: set, NeedsAll: slices.ContainsFunc(set, hostBound.MatchString)})
 	}
-	outcome := autoConf
+	outcome := pgconf.AutoConf
 	if errors.Is(err, engine.ErrRefusedSetting) {
 		outcome = loggate.Refused
 	} else if err != nil {
@@ -76,5 +77,5 @@ func (s *Server) decide() error {
 	if now, _ := os.Stat(path); !os.SameFile(opened, now) {
 		return errors.New("the statement has stopped waiting")
 	}
-	return errors.Join(err, os.Rename(path, s.dataPath(outcome))) // the server syncs it
+	return errors.Join(err, os.Rename(path, s.DataPath(outcome))) // the server syncs it
 }

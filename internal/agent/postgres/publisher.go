@@ -6,6 +6,9 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // The agent has its server log in to a publisher, through the module dblink. So the connection string means what it means to
@@ -29,13 +32,13 @@ select pg_temp.link('publisher', case when subconninfo ~ '^postgres(ql)?://'
 )
 
 // publisher is a connection to that of a subscription.
-type publisher struct{ link session }
+type publisher struct{ link pgnode.Session }
 
 // visitPublisher runs work on a connection that ends with it.
 func visitPublisher(ctx context.Context, config *pgx.ConnConfig, subscription uint32, work func(*publisher) error) error {
-	p := &publisher{session{config: config}}
-	defer p.link.close()
-	err := p.link.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	p := &publisher{pgnode.Session{Config: config}}
+	defer p.link.Close()
+	err := p.link.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		var owner string
 		err := conn.QueryRow(ctx, linkOwner, subscription).Scan(&owner)
 		if err == nil {
@@ -55,15 +58,15 @@ func visitPublisher(ctx context.Context, config *pgx.ConnConfig, subscription ui
 // any reports whether a query of two columns returns a row. The server is polled, since nothing could end its own wait.
 func (p *publisher) any(ctx context.Context, sql string) (found bool, err error) {
 	var sent bool
-	if err := p.link.row(ctx, "select pg_temp.send('publisher', "+literal(sql)+") = 1", &sent); err != nil || !sent {
+	if err := p.link.Row(ctx, "select pg_temp.send('publisher', "+pgconf.Literal(sql)+") = 1", &sent); err != nil || !sent {
 		return false, errors.Join(errors.New("cannot ask the publisher"), err)
 	}
-	if err := p.link.await(ctx, "select pg_temp.busy('publisher') = 0"); err != nil {
+	if err := p.link.Await(ctx, "select pg_temp.busy('publisher') = 0"); err != nil {
 		return false, err
 	}
 	const rows = "select count(*) > 0 from pg_temp.result('publisher')"
-	if err := p.link.row(ctx, rows, &found); err != nil {
+	if err := p.link.Row(ctx, rows, &found); err != nil {
 		return false, err
 	}
-	return found, p.link.exec(ctx, rows) // the end of the results
+	return found, p.link.Exec(ctx, rows) // the end of the results
 }

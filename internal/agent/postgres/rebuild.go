@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -40,14 +42,14 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 }
 
 func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err error) {
-	began, resumed := time.Now(), exists(s.unfinishedPath())
+	began, resumed := time.Now(), pgnode.Exists(s.unfinishedPath())
 	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
 		return err
 	}
 	if upstream.Keep && !resumed {
 		if err := s.keepData(ctx); upstream.IfRoom && errors.Is(err, errNoRoom) {
-			s.opts.Log.Warn("there is no room to keep the old database, whose commits a majority has without it")
+			s.Opts.Log.Warn("there is no room to keep the old database, whose commits a majority has without it")
 		} else if err != nil {
 			return err
 		}
@@ -60,20 +62,20 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 	if err != nil {
 		return err
 	}
-	defer src.close()
-	control, err := s.controlData(ctx)
-	if err == nil && !exists(s.unfinishedPath()) {
-		if _, corrupt := control["WARNING"]; !corrupt && control.number("Database system identifier") != src.system {
-			return fmt.Errorf("%s holds another cluster's database; empty it to let this member join", s.opts.DataDir)
+	defer src.Close()
+	control, err := s.ControlData(ctx)
+	if err == nil && !pgnode.Exists(s.unfinishedPath()) {
+		if _, corrupt := control["WARNING"]; !corrupt && control.Number("Database system identifier") != src.system {
+			return fmt.Errorf("%s holds another cluster's database; empty it to let this member join", s.Opts.DataDir)
 		}
 	}
 	// The node gets the source's control file, which would claim checksums for pages that have none.
 	if own := control["Data page checksum version"]; hasLog && own != map[string]string{"off": "0", "on": "1"}[src.checksums] {
-		s.opts.Log.Warn("this node takes on the source's data_checksums, so every file is compared with the source's", "data_checksums", src.checksums)
+		s.Opts.Log.Warn("this node takes on the source's data_checksums, so every file is compared with the source's", "data_checksums", src.checksums)
 		hasLog = false
 	}
 	// What is no longer there will be the source's, and may be left half fetched.
-	p.Files = slices.DeleteFunc(p.Files, func(name string) bool { return !isThere(s.dataPath(name)) })
+	p.Files = slices.DeleteFunc(p.Files, func(name string) bool { return !isThere(s.DataPath(name)) })
 	m := &mender{Server: s, src: src, own: p.Files, resumed: resumed}
 	// A failure is the data's fault only if the source is still there.
 	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
@@ -92,7 +94,7 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 			m.report("rewound", began)
 		}
 	case p.Stage == replaying && upstream.History.Contains(p.Needs):
-		s.opts.Log.Info("going on with the replay of an interrupted rebuild")
+		s.Opts.Log.Info("going on with the replay of an interrupted rebuild")
 		err = m.dropOtherLog(ctx, upstream.History)
 	default:
 		return m.copyData(ctx, p)
@@ -103,30 +105,30 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 	if !hopeless(err) {
 		return err
 	}
-	s.opts.Log.Warn("the rewind failed, so every file is compared with the source's", "error", err)
+	s.Opts.Log.Warn("the rewind failed, so every file is compared with the source's", "error", err)
 	return m.copyData(ctx, p)
 }
 
 // takeStock stops the server, and finds out what its files are good for.
 func (s *Server) takeStock(ctx context.Context, history cluster.History) (progress, error) {
-	p, settled, resumed := s.readProgress(), s.settled, exists(s.unfinishedPath())
-	if err := errors.Join(s.Stop(ctx), s.process.Stop(ctx)); err != nil {
+	p, settled, resumed := s.readProgress(), s.settled, pgnode.Exists(s.unfinishedPath())
+	if err := errors.Join(s.Stop(ctx), s.Process.Stop(ctx)); err != nil {
 		return p, err
 	}
 	switch {
 	case resumed && p.Placed != s.placed(), s.checkStamps(ctx) != nil:
 		return progress{ownOverrides: p.ownOverrides}, nil
-	case p.Stage == patching, !resumed && exists(s.dataPath(formatFile)):
+	case p.Stage == patching, !resumed && pgnode.Exists(s.DataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
 			p.Start = checkpoint{}
-			s.opts.Log.Warn("the server cannot be rewound, so every file is compared with the source's", "error", err)
+			s.Opts.Log.Warn("the server cannot be rewound, so every file is compared with the source's", "error", err)
 		}
 	}
 	return p, ctx.Err()
 }
 
 func (m *mender) report(what string, began time.Time) {
-	m.opts.Log.Info(what, "source", m.src.addr, "standby", m.src.standby, "took", time.Since(began).Round(time.Millisecond),
+	m.Opts.Log.Info(what, "source", m.src.addr, "standby", m.src.standby, "took", time.Since(began).Round(time.Millisecond),
 		"kept", humanize.IBytes(m.kept.Swap(0)), "fetched", humanize.IBytes(m.fetched.Swap(0)))
 }
 
@@ -139,7 +141,7 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 		if m.src, err = m.openSource(ctx, m.src.upstream.SQLAddr, m.src.upstream); err != nil {
 			return err
 		}
-		defer m.src.close()
+		defer m.src.Close()
 	}
 	entries, err := m.claimData(ctx, p)
 	if err != nil {
@@ -147,11 +149,11 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 	}
 	// pg_basebackup wants every tablespace empty, and says where they are only when it has filled them.
 	var hasTablespaces bool
-	if err := m.src.row(ctx, "select exists (select from pg_ls_dir('pg_tblspc'))", &hasTablespaces); err != nil {
+	if err := m.src.Row(ctx, "select exists (select from pg_ls_dir('pg_tblspc'))", &hasTablespaces); err != nil {
 		return err
 	}
-	if len(entries) == 0 && !hasTablespaces && m.tools.dirMode().Perm() != groupAccess { // the tool takes the source's modes
-		if _, err = m.process.Run(m.tools.command(ctx, "pg_basebackup", "-D", m.opts.DataDir, "-d", m.toolSource(m.src.addr),
+	if len(entries) == 0 && !hasTablespaces && m.Tools.DirMode().Perm() != pgnode.GroupAccess { // the tool takes the source's modes
+		if _, err = m.Process.Run(m.Tools.Command(ctx, "pg_basebackup", "-D", m.Opts.DataDir, "-d", m.toolSource(m.src.addr),
 			"--label="+copyLabel, "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
 			p.Needs, err = m.src.reached(ctx)
 		}
@@ -173,11 +175,11 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 
 // dropOtherLog removes the segments that reach beyond a history's forks, which replay would follow astray, and the files of other histories.
 func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) error {
-	control, err := m.controlData(ctx)
+	control, err := m.ControlData(ctx)
 	if err != nil {
 		return err
 	}
-	segmentSize := cluster.LSN(control.number("Bytes per WAL segment"))
+	segmentSize := cluster.LSN(control.Number("Bytes per WAL segment"))
 	if err := m.keepDiverged(history, segmentSize); err != nil {
 		return err
 	}
@@ -194,10 +196,10 @@ func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) erro
 			other = !isPlaceholder && (i < 0 || !slices.Equal(own, history[:i+1]))
 		}
 		if other || strings.HasPrefix(name, "xlogtemp.") {
-			err = errors.Join(err, os.Remove(m.dataPath("pg_wal", name)), m.setStatus(name, ""))
+			err = errors.Join(err, os.Remove(m.DataPath("pg_wal", name)), m.setStatus(name, ""))
 		}
 	}
-	return errors.Join(err, m.dropOtherSummaries(history), syncDir(m.LogDir()))
+	return errors.Join(err, m.dropOtherSummaries(history), pgnode.SyncDir(m.LogDir()))
 }
 
 // errNotStarted is a rebuilt server that did not start for a reason other than its data. It would not after a copy either.
@@ -222,7 +224,7 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	if err := m.log().checkNewTablespaces(ctx, from); err != nil {
 		return fmt.Errorf("%w: %w", errNotStarted, err)
 	}
-	if err := m.launch(ctx, m.src.addr); errors.Is(err, errBadData) {
+	if err := m.launch(ctx, m.src.addr); errors.Is(err, pgnode.ErrBadData) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errNotStarted, err)
@@ -237,9 +239,20 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	if err := m.checkReplay(ctx, from, p); err != nil { // the server has fetched the end of the log itself
 		return err
 	}
-	m.opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
+	m.Opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
 	if err := m.forgetLogStamp(); err != nil {
 		return err
 	}
 	return m.finishData()
+}
+
+// toolSource is conninfo for one of PostgreSQL's programs, with the settings of the agent's own sessions.
+func (s *Server) toolSource(addr string) string {
+	options := []string{senderTimeout}
+	for _, name := range slices.Sorted(maps.Keys(s.Login.RuntimeParams)) {
+		if name != "application_name" {
+			options = append(options, "-c", name+"="+strings.ReplaceAll(s.Login.RuntimeParams[name], " ", `\ `))
+		}
+	}
+	return s.conninfo(addr, rebuildName) + " options=" + word(strings.Join(options, " "))
 }

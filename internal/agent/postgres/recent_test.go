@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 func TestEveryFileThatMayBeAheadOfALogIsRead(t *testing.T) {
-	l := &ownLog{Server: &Server{opts: engine.Options{Name: "a", DataDir: t.TempDir()}}, led: true}
+	l := &ownLog{Server: &Server{Node: &pgnode.Node{Opts: engine.Options{Name: "a", DataDir: t.TempDir()}}}, led: true}
 	put := func(path string, size int64, changed time.Time) {
 		t.Helper()
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600), os.Truncate(path, size), os.Chtimes(path, changed, changed)); err != nil {
@@ -20,7 +21,7 @@ func TestEveryFileThatMayBeAheadOfALogIsRead(t *testing.T) {
 		}
 	}
 	for second := range int64(6) {
-		put(l.dataPath("base/1", strconv.FormatInt(second, 10)), recentBytes/2, time.Unix(100+second, 0))
+		put(l.DataPath("base/1", strconv.FormatInt(second, 10)), recentBytes/2, time.Unix(100+second, 0))
 	}
 	for logged, want := range map[time.Time]int{time.Unix(110, 0): 2, time.Unix(102, 0): 4, time.Unix(110, 1): 6} {
 		put(l.segmentPath(1, 0, 1<<20), 0, logged)

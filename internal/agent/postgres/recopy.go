@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -74,7 +75,7 @@ func (l *ownLog) checkCopies(ctx context.Context, from, reaches cluster.LSN) err
 	})
 	for _, c := range copies {
 		if c.spoilt && c.awaits == 0 && l.hasDirectory(c.to) {
-			return fmt.Errorf("%w: %w (%s to %s)", errBadData, errRecopy, c.from, c.to)
+			return fmt.Errorf("%w: %w (%s to %s)", pgnode.ErrBadData, errRecopy, c.from, c.to)
 		}
 	}
 	return err
@@ -95,9 +96,9 @@ func (s *Server) hasDirectory(name string) bool {
 	const defaultTablespace = "1663"
 	tablespace, database, _ := strings.Cut(name, "/")
 	if tablespace == defaultTablespace {
-		return exists(s.dataPath("base", database))
+		return pgnode.Exists(s.DataPath("base", database))
 	}
-	return slices.ContainsFunc(s.tablespaces(tablespace), func(dir string) bool { return exists(dir + "/" + database) })
+	return slices.ContainsFunc(s.tablespaces(tablespace), func(dir string) bool { return pgnode.Exists(dir + "/" + database) })
 }
 
 // checkRestart is noteCrash, planPageCheck, checkNewTablespaces and checkCopies for a stopped server.
@@ -110,7 +111,7 @@ func (s *Server) checkRestart(ctx context.Context) error {
 		return err
 	}
 	// Only a standby notes how far its files have come.
-	control, _ := s.controlData(ctx) // it has just been read
+	control, _ := s.ControlData(ctx) // it has just been read
 	if state := control["Database cluster state"]; state != "in archive recovery" && state != "shut down in recovery" {
 		l.reaches = endless
 	}
@@ -141,11 +142,11 @@ func (l *ownLog) withEnd(ctx context.Context, why error) error {
 
 // replayStart is where a rebuilt server will begin.
 func (m *mender) replayStart(ctx context.Context) (cluster.LSN, error) {
-	label, _ := os.ReadFile(m.dataPath("backup_label")) // gone once replay has begun
+	label, _ := os.ReadFile(m.DataPath("backup_label")) // gone once replay has begun
 	if match := labelPattern.FindSubmatch(label); match != nil {
 		return cluster.ParseLSN(string(match[1]))
 	}
-	control, err := m.controlData(ctx)
+	control, err := m.ControlData(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -185,8 +186,8 @@ func (s *Server) tendCopies(databases int64, standby bool) {
 	go func() {
 		defer k.busy.Store(false)
 		// It ends with the server at the latest.
-		if err := once(context.Background(), s.admin, "checkpoint"); err != nil {
-			s.opts.Log.Debug("cannot make a restartpoint behind a new database", "error", err)
+		if err := pgnode.Once(context.Background(), s.Login, "checkpoint"); err != nil {
+			s.Opts.Log.Debug("cannot make a restartpoint behind a new database", "error", err)
 		}
 	}()
 }

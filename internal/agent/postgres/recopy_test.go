@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -14,7 +14,7 @@ func (n *node) in(database, sql string) (value string) {
 	n.t.Helper()
 	config := n.Admin()
 	config.Database, config.RuntimeParams["search_path"] = database, "public"
-	conn, err := postgres.Connect(n.ctx, config)
+	conn, err := pgnode.Connect(n.ctx, config)
 	testkit.Must(n.t, err)
 	defer conn.Close(n.ctx)
 	results, err := conn.PgConn().Exec(n.ctx, sql).ReadAll()

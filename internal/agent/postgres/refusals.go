@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A file of an earlier timeline may have been archived by that timeline's primary, in its last moments.
@@ -53,14 +55,14 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 	var taken, failed string
 	var failing bool
 	var archiver int
-	if err := k.conn.row(ctx, archiverQuery, &successes, &failures, &taken, &failed, &failing, &archiver); err != nil || archiver == 0 {
+	if err := k.conn.Row(ctx, archiverQuery, &successes, &failures, &taken, &failed, &failing, &archiver); err != nil || archiver == 0 {
 		return err
 	}
 	// A copy that is cut off would leave half a file, which such a command never replaces.
-	s.process.Spare(archiver)
+	s.Process.Spare(archiver)
 
 	news := failures != r.failures && failing
-	if r.failures = failures; news && exists(s.statusPath(failed, ready)) {
+	if r.failures = failures; news && pgnode.Exists(s.statusPath(failed, ready)) {
 		if timelineOf(failed) < epoch {
 			err = s.setAside(failed, successes)
 		} else {
@@ -75,7 +77,7 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 		case s.isArchived(name):
 			delete(r.files, name)
 			r.offeredAt = time.Time{}
-			err = errors.Join(err, removeIfExists(s.statusPath(name, ready)))
+			err = errors.Join(err, pgnode.RemoveIfExists(s.statusPath(name, ready)))
 		case name == taken: // in an attempt that was under way when it was set aside
 			err = errors.Join(err, s.setStatus(name, done))
 		case !file.aside, file.disputed:
@@ -94,7 +96,7 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 	s.reportDisputes()
 	if waiting && !standby && r.switched != successes+1 {
 		r.switched = successes + 1
-		err = errors.Join(err, k.conn.exec(ctx, "select pg_logical_emit_message(false, 'holdfast', ''), pg_switch_wal()"))
+		err = errors.Join(err, k.conn.Exec(ctx, "select pg_logical_emit_message(false, 'holdfast', ''), pg_switch_wal()"))
 	}
 	// A signal also cuts short the pauses between its attempts at a file that it has been spared.
 	if hurry := news && timelineOf(failed) < epoch; r.wake || hurry {
@@ -115,14 +117,14 @@ func (s *Server) setAside(name string, successes int64) error {
 	file := r.files[name]
 	if file.offers >= refusalLimit && !file.disputed {
 		if kind := filepath.Ext(name); kind == ".partial" || kind == ".backup" {
-			s.opts.Log.Info("giving up on a file that the archive refuses, since no restore reads it", "file", name)
+			s.Opts.Log.Info("giving up on a file that the archive refuses, since no restore reads it", "file", name)
 			return s.setStatus(name, done)
 		}
 		file.disputed = true
-		s.opts.Log.Warn("the archive takes other files and refuses this one, so the log is kept from there", "file", name)
+		s.Opts.Log.Warn("the archive takes other files and refuses this one, so the log is kept from there", "file", name)
 	}
 	file.aside, file.at, file.successes = true, time.Now(), successes
-	return removeIfExists(s.statusPath(name, ready))
+	return pgnode.RemoveIfExists(s.statusPath(name, ready))
 }
 
 func (s *Server) offerAgain(name string) error {

@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -34,20 +36,20 @@ const obstacleQuery = `select coalesce(
 // promotion will use, so that one needs no free connection.
 func (s *Server) Rehearse(ctx context.Context) error {
 	var slots []string
-	for _, member := range s.opts.Members() {
-		if member != s.opts.Name {
+	for _, member := range s.Opts.Members() {
+		if member != s.Opts.Name {
 			slots = append(slots, slotName(member))
 		}
 	}
-	conn, err := connect(ctx, s.admin)
+	conn, err := pgnode.Connect(ctx, s.Login)
 	if err != nil {
 		return obstacle("its agent cannot log in", err)
 	}
-	trial := session{config: s.admin, conn: conn}
-	defer trial.close()
+	trial := pgnode.Session{Config: s.Login, Conn: conn}
+	defer trial.Close()
 	var found string
 	var segmentSize uint64
-	if err := trial.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	if err := trial.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, obstacleQuery, slots).Scan(&found, &segmentSize)
 	}); err != nil {
 		return obstacle("its server does not answer", err)
@@ -61,12 +63,12 @@ func (s *Server) Rehearse(ctx context.Context) error {
 		try     func() error
 	}{
 		{"its agent cannot see replay", func() error {
-			return trial.row(ctx, fmt.Sprintf(replayState, "null"), nil, &startup, nil, nil, nil, nil)
+			return trial.Row(ctx, fmt.Sprintf(replayState, "null"), nil, &startup, nil, nil, nil, nil)
 		}},
-		{"its agent cannot signal the server", func() error { return errors.Join(syscall.Kill(startup, 0), s.process.Signal(0)) }},
-		{"a module of the contrib package is missing", func() error { return trial.exec(ctx, loadModules) }},
+		{"its agent cannot signal the server", func() error { return errors.Join(syscall.Kill(startup, 0), s.Process.Signal(0)) }},
+		{"a module of the contrib package is missing", func() error { return trial.Exec(ctx, loadModules) }},
 		{"its agent gets no replication connection", func() error { return s.renewSpareSender(ctx) }},
-		{cluster.CannotDetach, func() error { return s.tryWriting(s.serverPath("rehearsal")) }},
+		{cluster.CannotDetach, func() error { return s.tryWriting(s.ServerPath("rehearsal")) }},
 		{"its settings files have an error", func() error { return s.acceptSettings(ctx, &trial) }},
 		{"its log's disk takes no new file", func() error { return engine.TestDisk(s.LogDir()) }},
 		{"its log's disk is full", func() error { return hasRoom(s.LogDir(), promotionSegments*segmentSize) }},
@@ -92,7 +94,7 @@ func obstacle(failure string, err error) error {
 }
 
 func (s *Server) tryWriting(path string) error {
-	if err := s.tools.writeQuickly(path, "test"); err != nil {
+	if err := s.Tools.WriteQuickly(path, "test"); err != nil {
 		return err
 	}
 	return os.Remove(path)
@@ -103,17 +105,17 @@ func hasRoom(dir string, size uint64) error {
 	if err := syscall.Statfs(dir, &stat); err != nil || stat.Bavail*uint64(stat.Bsize) >= size {
 		return err
 	}
-	return fmt.Errorf("less than %s is free", megabytes(size>>20))
+	return fmt.Errorf("less than %s is free", pgconf.Megabytes(size>>20))
 }
 
 // renewSpares puts a session that has just worked in the place of the oldest, and fills any that are empty.
-func (s *Server) renewSpares(ctx context.Context, newest *session) error {
+func (s *Server) renewSpares(ctx context.Context, newest *pgnode.Session) error {
 	if len(s.spares) == spareSessions {
 		s.dropSpare()
 	}
-	s.spares <- newest.conn // nobody else adds any
-	for newest.conn = nil; len(s.spares) < spareSessions; {
-		conn, err := connect(ctx, s.admin)
+	s.spares <- newest.Conn // nobody else adds any
+	for newest.Conn = nil; len(s.spares) < spareSessions; {
+		conn, err := pgnode.Connect(ctx, s.Login)
 		if err != nil {
 			return err
 		}

@@ -32,15 +32,15 @@ done
 `
 
 func (s *Server) restampCommand() string {
-	return "sh -e '" + strings.ReplaceAll(s.serverPath(restampFile), "'", `'\''`) + "' " + stampPrefix + s.opts.Name
+	return "sh -e '" + strings.ReplaceAll(s.ServerPath(restampFile), "'", `'\''`) + "' " + stampPrefix + s.Opts.Name
 }
 
 // restampNote exists if the server has stamped that tablespace since the agent did.
-func (s *Server) restampNote(oid string) string { return s.serverPath(restampFile + "." + oid) }
+func (s *Server) restampNote(oid string) string { return s.ServerPath(restampFile + "." + oid) }
 
 // stampAlone keeps that script from setting a stamp back meanwhile.
 func (s *Server) stampAlone() error {
-	lock, err := os.Open(s.dataPath("pg_tblspc"))
+	lock, err := os.Open(s.DataPath("pg_tblspc"))
 	if err != nil {
 		return err
 	}

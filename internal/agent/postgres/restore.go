@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/wait"
 )
 
@@ -20,18 +22,18 @@ const restoringFile = "holdfast.restoring"
 
 // isBackup reports whether the data directory has yet to be recovered.
 func (s *Server) isBackup() bool {
-	return exists(s.dataPath(recoverySignal)) || exists(s.dataPath("backup_label"))
+	return pgnode.Exists(s.DataPath(recoverySignal)) || pgnode.Exists(s.DataPath("backup_label"))
 }
 
 // hasRun reports whether an agent with this directory has ever started a server.
-func (s *Server) hasRun() bool { return exists(s.serverPath("role.conf")) }
+func (s *Server) hasRun() bool { return pgnode.Exists(s.ServerPath("role.conf")) }
 
 // isSeed reports whether a new agent has found a server that was restored from a backup and stopped.
 func (s *Server) isSeed(ctx context.Context) bool {
 	if s.hasRun() || s.isBackup() {
 		return false
 	}
-	control, _ := s.controlData(ctx) // a start will say what is wrong
+	control, _ := s.ControlData(ctx) // a start will say what is wrong
 	return control["Database cluster state"] == "shut down"
 }
 
@@ -40,9 +42,9 @@ func (s *Server) isSeed(ctx context.Context) bool {
 func (s *Server) adoptBackup(ctx context.Context) error {
 	switch {
 	case !s.mayAdopt():
-		return fmt.Errorf("%s holds a backup; run 'holdfast adopt --trial' or 'holdfast adopt --replace' to found a cluster on it, or empty it", s.opts.DataDir)
-	case !exists(s.dataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
-		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.opts.DataDir, recoverySignal)
+		return fmt.Errorf("%s holds a backup; run 'holdfast adopt --trial' or 'holdfast adopt --replace' to found a cluster on it, or empty it", s.Opts.DataDir)
+	case !pgnode.Exists(s.DataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
+		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.Opts.DataDir, recoverySignal)
 	}
 	if err := s.checkFounding(ctx); err != nil {
 		return err
@@ -60,19 +62,19 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 		return err
 	}
 	// An earlier attempt may have begun to replay. A skip replays nothing, and the check would drop its history files.
-	if exists(s.dataPath(restoringFile)) && !exists(s.dataPath("backup_label")) && s.skipMark(recoverySignal) == nil {
+	if pgnode.Exists(s.DataPath(restoringFile)) && !pgnode.Exists(s.DataPath("backup_label")) && s.skipMark(recoverySignal) == nil {
 		if err := s.checkRestart(ctx); errors.Is(err, errRecopy) {
-			return fmt.Errorf("the recovery of %s was interrupted, and %w; restore the backup again", s.opts.DataDir, errRecopy)
+			return fmt.Errorf("the recovery of %s was interrupted, and %w; restore the backup again", s.Opts.DataDir, errRecopy)
 		} else if err != nil {
 			return err
 		}
 	}
-	s.opts.Log.Info("recovering the backup", "data_dir", s.opts.DataDir)
+	s.Opts.Log.Info("recovering the backup", "data_dir", s.Opts.DataDir)
 	// A backup of a standby has this file.
-	if err := removeIfExists(s.dataPath(standbySignal)); err != nil {
+	if err := pgnode.RemoveIfExists(s.DataPath(pgnode.StandbySignal)); err != nil {
 		return err
 	}
-	if err := s.tools.write(s.dataPath(restoringFile), s.skipMark(recoverySignal)); err != nil {
+	if err := s.Tools.Write(s.DataPath(restoringFile), s.skipMark(recoverySignal)); err != nil {
 		return err
 	}
 	if s.skipMark(recoverySignal) == nil { // a snapshot has slots, whose consumers may have read beyond the recovery's end
@@ -93,8 +95,8 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rules := s.serverPath("restore_hba.conf")
-	if err := s.tools.writeQuickly(rules, "local all all reject\n"); err != nil {
+	rules := s.ServerPath("restore_hba.conf")
+	if err := s.Tools.WriteQuickly(rules, "local all all reject\n"); err != nil {
 		return err
 	}
 	settings := []string{
@@ -105,7 +107,7 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 		"autovacuum=off", "max_worker_processes=0", "max_logical_replication_workers=0",
 		"archive_mode=on", "archive_command=", "archive_library=", // the new timeline's files wait for the cluster's archive
 	}
-	if s.tools.version >= 17 {
+	if s.Tools.Version >= 17 {
 		settings = append(settings, "summarize_wal=off") // which would keep the log, and does not run in such a recovery
 	}
 	for _, setting := range append(settings, s.skipSettings()...) {
@@ -115,14 +117,14 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 	defer stop()
 	go func() {
 		defer stop()
-		for (s.isBackup() || !s.takesConnections()) && wait.Sleep(running, 20*time.Millisecond) == nil {
+		for (s.isBackup() || !s.TakesConnections()) && wait.Sleep(running, 20*time.Millisecond) == nil {
 		}
 	}()
-	cmd := s.tools.command(running, "postgres", args...)
+	cmd := s.Tools.Command(running, "postgres", args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGINT) }
 	// It stops in the same way if the agent is killed. The kernel goes by the thread that started it.
 	cmd.SysProcAttr = engine.ChildAttributes(syscall.SIGINT)
-	cmd.SysProcAttr.Credential = s.tools.owner
+	cmd.SysProcAttr.Credential = s.Tools.Owner
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if _, err := engine.Collect(cmd); err != nil && !errors.Is(err, context.Canceled) {
@@ -133,16 +135,16 @@ func (s *Server) recoverBackup(ctx context.Context) error {
 
 // finishRestore adopts a backup whose recovery has passed its target.
 func (s *Server) finishRestore(ctx context.Context) error {
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	switch {
 	case err != nil:
 		return err
 	case s.isBackup():
-		return fmt.Errorf("the server that was recovering %s has been stopped", s.opts.DataDir)
+		return fmt.Errorf("the server that was recovering %s has been stopped", s.Opts.DataDir)
 	case control["Database cluster state"] != "shut down":
-		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.opts.DataDir)
+		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.Opts.DataDir)
 	}
-	if err := s.editOverrides(func(o overrides) { delete(o, "recovery_min_apply_delay") }); err != nil {
+	if err := s.editOverrides(func(o pgconf.Values) { delete(o, "recovery_min_apply_delay") }); err != nil {
 		return err
 	}
 	if err := s.checkCatalogs(ctx); err != nil {
@@ -151,5 +153,5 @@ func (s *Server) finishRestore(ctx context.Context) error {
 	if err := s.takeOver(ctx, true); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(s.dataPath(restoringFile)), syncDir(s.opts.DataDir))
+	return errors.Join(os.Remove(s.DataPath(restoringFile)), pgnode.SyncDir(s.Opts.DataDir))
 }

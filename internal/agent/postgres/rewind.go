@@ -128,7 +128,7 @@ func (m *mender) fetchLog(ctx context.Context, from cluster.LSN) error {
 		var content []byte
 		if content, err = m.src.read(ctx, m.segmentAt(m.src, at), m.src.segmentSize); err == nil && content != nil {
 			m.fetched.Add(uint64(len(content)))
-			err = m.tools.write(path, content)
+			err = m.Tools.Write(path, content)
 		}
 	}
 	return err
@@ -140,7 +140,7 @@ func (m *mender) narrow(files []sourceFile, s *suspects) []sourceFile {
 	for _, f := range files {
 		if r := parseRelationFile(f.Name); r.relation != "" {
 			var size int64
-			info, err := os.Lstat(m.dataPath(f.Name))
+			info, err := os.Lstat(m.DataPath(f.Name))
 			if err == nil {
 				size = info.Size()
 			}

@@ -187,14 +187,14 @@ func TestARebuildLeavesANodeItsOwnFilesAndAccessRights(t *testing.T) {
 		testkit.Must(t, errors.Join(os.Mkdir(b.DataPath("log"), 0o755), b.Write(b.DataPath("log/on-both"), nil), a.Own(a.DataPath("log"))))
 		b.settle()
 		a.exec(locally, "insert into t values (1)")
-		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx), exec.Command("chmod", "-R", "g+rX,o=", a.opts.DataDir).Run()))
+		testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx), exec.Command("chmod", "-R", "g+rX,o=", a.opts.DataDir).Run()))
 		up := b.promote(3)
 		b.exec("create table later as select 1")
 		for _, way := range []string{"rewound", "equal the source's"} { // a follower has nothing to rewind
 			if a.rebuild(up); !strings.Contains(a.log.String(), way) {
 				t.Fatalf("its log lacks %q", way)
 			}
-			testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process().Stop(a.ctx)))
+			testkit.Must(t, errors.Join(a.Stop(a.ctx), a.Process.Stop(a.ctx)))
 			for _, name := range own {
 				if text, err := os.ReadFile(a.DataPath(name)); string(text) != "# mine\n" {
 					t.Errorf("%s: %s has %q, %v", way, name, text, err)
@@ -221,7 +221,7 @@ func TestANodeWithoutChecksumsIsNotRewoundFromOneWithThem(t *testing.T) {
 		a.exec("create table t as select generate_series(1, 1000) id", "vacuum freeze", "checkpoint")
 		b.rebuild(up)
 		a.awaitReplay(b)
-		testkit.Must(t, b.Process().Shutdown(b.ctx, syscall.SIGINT, testkit.Patience))
+		testkit.Must(t, b.Process.Shutdown(b.ctx, syscall.SIGINT, testkit.Patience))
 		checksums(b, "--enable")
 		a.exec("create table lost ()")
 		testkit.Must(t, errors.Join(a.Stop(a.ctx), b.Stop(b.ctx), b.Start(b.ctx)))

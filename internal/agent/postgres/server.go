@@ -5,12 +5,10 @@
 package postgres
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -24,20 +22,17 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
 
 // Server implements engine.Engine.
 type Server struct {
-	opts    engine.Options
-	tools   tools
-	process *engine.Process
-	admin   *pgx.ConnConfig
-	rescue  []*pgx.ConnConfig // see rescueConfigs
+	*pgnode.Node
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
-	ops, status session
+	ops, status pgnode.Session
 	flusher     flusher       // belongs to Status
 	logDevice   engine.Device // likewise
 	hastened    int           // likewise: see hastenRetransmits
@@ -53,7 +48,6 @@ type Server struct {
 	spares      chan *pgx.Conn // see Rehearse
 	spareSender atomic.Pointer[pgconn.PgConn]
 	hold        replayHold
-	lacksGate   atomic.Pointer[bool]
 	unwritten   atomic.Int64
 
 	entrance      entrance
@@ -81,9 +75,7 @@ type Server struct {
 	startup     int    // the process that replays; zero if the server is closed
 
 	mu          sync.Mutex // guards the rest, which Status shares with the ops
-	epoch       uint64     // of which the server is, or is becoming, the primary
-	following   uint64
-	delay       string // the user's recovery_min_apply_delay, while it is lifted
+	delay       string     // the user's recovery_min_apply_delay, while it is lifted
 	oldest      cluster.LSN
 	choresAt    time.Time
 	autoChanged time.Time // of postgresql.auto.conf, when it was last checked
@@ -91,47 +83,21 @@ type Server struct {
 
 // New prepares the agent's directory. It starts nothing.
 func New(opts engine.Options) (*Server, error) {
-	if err := CheckSettings(opts.Settings); err != nil {
-		return nil, err
-	}
-	settings := map[string]string{}
-	for name, value := range opts.Settings {
-		settings[foldName(name)] = value
-	}
-	opts.Settings = settings
-	tools, err := findTools(opts)
+	node, err := pgnode.New(opts)
 	if err != nil {
 		return nil, err
 	}
-	if err := tools.checkValues(settings); err != nil {
-		return nil, err
-	}
-	s := &Server{opts: opts, tools: tools, process: engine.NewProcess(opts.Dir, opts.Exited)}
-	if s.admin, err = s.connConfig(reachable(opts.Listen)); err != nil {
-		return nil, err
-	}
-	s.ops.config, s.status.config, s.archive.conn.config = s.admin, s.admin, s.admin
+	s := &Server{Node: node}
+	s.ops.Config, s.status.Config, s.archive.conn.Config = s.Login, s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
 	}
 	s.readEntrance()
-	s.rescue = s.rescueConfigs()
-	s.ops.rescue, s.status.rescue = s.rescue, s.rescue
+	s.Rescue = s.rescueConfigs()
+	s.ops.Rescue, s.status.Rescue = s.Rescue, s.Rescue
 	s.spares = make(chan *pgx.Conn, spareSessions)
-	s.ops.spares = s.spares
+	s.ops.Spares = s.spares
 	return s, nil
-}
-
-// Admin returns the settings for a superuser's connection to this server.
-func (s *Server) Admin() *pgx.ConnConfig { return s.admin.Copy() }
-
-// reachable turns an address that listens everywhere into one to dial.
-func reachable(listen string) string {
-	host, port, _ := net.SplitHostPort(listen) // checked with the configuration
-	if ip := net.ParseIP(host); host == "" || host == "*" || ip != nil && ip.IsUnspecified() {
-		host = "127.0.0.1"
-	}
-	return net.JoinHostPort(host, port)
 }
 
 // Inspect implements engine.Engine.
@@ -140,18 +106,18 @@ func (s *Server) Inspect(ctx context.Context) (cluster.Found, error) {
 	if err == nil && found.HasData && found.Instance == "" {
 		err = s.inspectHeritage(ctx)
 	}
-	found.Remains = !found.HasData && (s.readProgress().Promoted || exists(s.dataPath(formatFile)) && !exists(s.unfinishedPath()))
+	found.Remains = !found.HasData && (s.readProgress().Promoted || pgnode.Exists(s.DataPath(formatFile)) && !pgnode.Exists(s.unfinishedPath()))
 	return found, err
 }
 
 func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
-	if err := s.process.Attach(ctx); err != nil {
+	if err := s.Process.Attach(ctx); err != nil {
 		return cluster.Found{}, err
 	}
 	if err := s.resolveKept(ctx); err != nil {
 		return cluster.Found{}, err
 	}
-	if exists(s.unfinishedPath()) {
+	if pgnode.Exists(s.unfinishedPath()) {
 		return s.inspectUnfinished(ctx)
 	}
 	hasData, err := s.inspectData(ctx)
@@ -166,10 +132,10 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 		}
 		return found, err
 	}
-	if found.Primary = s.toldToLead(); !found.Primary && !exists(s.dataPath(standbySignal)) {
+	if found.Primary = s.toldToLead(); !found.Primary && !pgnode.Exists(s.DataPath(pgnode.StandbySignal)) {
 		return cluster.Found{}, errors.Join(s.disown(promotedByHand), s.Stop(ctx))
 	}
-	if s.closed = !s.takesConnections(); !found.Primary {
+	if s.closed = !s.TakesConnections(); !found.Primary {
 		s.setRole(0, s.toldToFollow())
 		s.holdReplay()
 	}
@@ -186,16 +152,14 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 func (s *Server) setRole(epoch, following uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.epoch, s.following, s.oldest, s.choresAt = epoch, following, 0, time.Time{}
+	s.SetEpochs(epoch, following)
+	s.oldest, s.choresAt = 0, time.Time{}
 	s.failover.interruptSync()
 }
 
-// Instance implements engine.Engine.
-func (s *Server) Instance() string { return s.process.Instance() }
-
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
-	err := s.process.Stop(ctx) // waits out what Stop has killed
+	err := s.Process.Stop(ctx) // waits out what Stop has killed
 	if err == nil {
 		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.markSlots()))
 	}
@@ -208,11 +172,11 @@ func (s *Server) Start(ctx context.Context) error {
 	if err == nil {
 		err = s.launch(ctx, "")
 	}
-	if err != nil && !errors.Is(err, errBadData) {
+	if err != nil && !errors.Is(err, pgnode.ErrBadData) {
 		return fmt.Errorf("%w (%w)", err, cluster.ErrNotTheData)
 	}
 	if err != nil && s.keepsDelay(ctx) {
-		return fmt.Errorf("%w (%w, so without a vote it is not rebuilt; end the delay, or empty %s)", err, cluster.ErrDelayed, s.opts.DataDir)
+		return fmt.Errorf("%w (%w, so without a vote it is not rebuilt; end the delay, or empty %s)", err, cluster.ErrDelayed, s.Opts.DataDir)
 	}
 	return err
 }
@@ -253,10 +217,10 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	}
 	// Every process is known to be gone, but PostgreSQL would take a reused or
 	// unreaped process number for its predecessor.
-	if err := removeIfExists(s.dataPath("postmaster.pid"), s.dataPath(recoverySignal), s.dataPath("promote")); err != nil {
+	if err := pgnode.RemoveIfExists(s.DataPath("postmaster.pid"), s.DataPath(recoverySignal), s.DataPath("promote")); err != nil {
 		return err
 	}
-	if err := errors.Join(s.tools.write(s.dataPath(standbySignal), nil), s.barTablespaces(false), s.noteOwned()); err != nil {
+	if err := errors.Join(s.Tools.Write(s.DataPath(pgnode.StandbySignal), nil), s.barTablespaces(false), s.noteOwned()); err != nil {
 		return err
 	}
 	args, err := s.makeRoomForSlots(ctx, append(s.serverArgs(), moreArgs...))
@@ -276,18 +240,18 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	}
 	s.holdReplay()
 	s.hold.keepIn(line)
-	if err := line.tie(s.process.PID()); err != nil {
-		s.opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
+	if err := line.tie(s.Process.PID()); err != nil {
+		s.Opts.Log.Warn("if this postmaster alone is killed, its backends may briefly show a commit that no standby has", "reason", err)
 	}
 	// The server does not flush that file, and one that a power loss had emptied would pass for somebody else's; see ranOutside.
-	return errors.Join(s.writeRole(role{}), s.reload(), syncDir(s.dataPath(lastStartFile)))
+	return errors.Join(s.writeRole(role{}), s.Reload(), pgnode.SyncDir(s.DataPath(lastStartFile)))
 }
 
 // awaitStandby returns once a standby that has just been started answers, or has turned out closed.
 func (s *Server) awaitStandby(ctx context.Context, bell *doorbell, fetches bool) error {
 	return s.awaitStart(ctx, func() (bool, error) {
 		switch rings := bell.rings.Load(); {
-		case s.takesConnections():
+		case s.TakesConnections():
 			return true, s.tryLogin(ctx)
 		case fetches && rings > starvedLimit:
 			return false, errLogEnds
@@ -301,13 +265,13 @@ func (s *Server) awaitStandby(ctx context.Context, bell *doorbell, fetches bool)
 
 func (s *Server) tryLogin(ctx context.Context) error {
 	const undefinedFile, dataCorrupted, indexCorrupted = "58P01", "XX001", "XX002"
-	err := s.ops.exec(ctx, "select")
+	err := s.ops.Exec(ctx, "select")
 	if err == nil {
 		_ = s.acceptSettings(ctx, &s.ops) // Rehearse tries again, and reports
 		return s.checkModules(ctx)
 	}
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{undefinedFile, dataCorrupted, indexCorrupted}, refusal.Code) {
-		return fmt.Errorf("%w: %w", errBadData, err)
+		return fmt.Errorf("%w: %w", pgnode.ErrBadData, err)
 	}
 	return err
 }
@@ -316,7 +280,7 @@ const loadModules = "load '$libdir/pg_walinspect'; load '$libdir/pageinspect'"
 
 // checkModules keeps a server out of the cluster on which commits in doubt could not be settled, or defaults would leak.
 func (s *Server) checkModules(ctx context.Context) error {
-	if err := s.ops.exec(ctx, loadModules); err != nil {
+	if err := s.ops.Exec(ctx, loadModules); err != nil {
 		return fmt.Errorf("the modules pg_walinspect and pageinspect of PostgreSQL's contrib package are needed: %w", err)
 	}
 	return nil
@@ -339,39 +303,31 @@ func (s *Server) awaitStart(ctx context.Context, ready func() (bool, error)) err
 
 // strayServer finds a server on the data directory that no agent has started.
 func (s *Server) strayServer() error {
-	if pid := s.serverInData(); pid != 0 && !s.process.Started(pid) {
-		return fmt.Errorf("a server that this agent did not start (process %d) is using %s; stop it", pid, s.opts.DataDir)
+	if pid := s.serverInData(); pid != 0 && !s.Process.Started(pid) {
+		return fmt.Errorf("a server that this agent did not start (process %d) is using %s; stop it", pid, s.Opts.DataDir)
 	}
 	return nil
 }
 
 // serverInData is the process that runs on the data directory, or zero.
 func (s *Server) serverInData() int {
-	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // absent after a clean stop
+	text, _ := os.ReadFile(s.DataPath("postmaster.pid")) // absent after a clean stop
 	pid, _, _ := strings.Cut(string(text), "\n")
 	pid = strings.TrimPrefix(pid, "-") // a single-user server's
 	number, err := strconv.Atoi(pid)
-	data, dataErr := os.Stat(s.opts.DataDir)
+	data, dataErr := os.Stat(s.Opts.DataDir)
 	if cwd, cwdErr := os.Stat("/proc/" + pid + "/cwd"); cmp.Or(err, dataErr, cwdErr) != nil || !os.SameFile(cwd, data) {
 		return 0
 	}
 	return number
 }
 
-// takesConnections reads the status line of the postmaster's file, as pg_ctl does.
-func (s *Server) takesConnections() bool {
-	text, _ := os.ReadFile(s.dataPath("postmaster.pid")) // not there at first
-	const statusLine = 7
-	lines := bytes.Split(text, []byte("\n"))
-	return len(lines) > statusLine && bytes.HasPrefix(lines[statusLine], []byte("ready"))
-}
-
 // Stop implements engine.Engine.
 func (s *Server) Stop(ctx context.Context) error {
-	s.ops.close()
+	s.ops.Close()
 	s.settled, s.killed = nil, killed{}
 	ran := s.Instance() != ""
-	err := s.process.Kill(ctx)
+	err := s.Process.Kill(ctx)
 	if ran && err == nil {
 		s.noteKill()
 	}
@@ -384,9 +340,9 @@ func (s *Server) Quit(ctx context.Context) error {
 	var err error
 	running := s.Instance() != ""
 	if !running { // orphans may be left
-		err = errors.Join(s.Stop(ctx), s.process.Stop(ctx))
+		err = errors.Join(s.Stop(ctx), s.Process.Stop(ctx))
 	} else {
-		err = s.process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
+		err = s.Process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 	}
 	if err != nil || s.strayServer() != nil {
 		return err
@@ -397,34 +353,12 @@ func (s *Server) Quit(ctx context.Context) error {
 	return errors.Join(s.removeSlots(), s.barTablespaces(false))
 }
 
-// LogDir implements engine.Engine.
-func (s *Server) LogDir() string { return s.dataPath("pg_wal") }
-
 // Close implements engine.Engine.
 func (s *Server) Close() {
-	s.ops.close()
-	s.status.close()
+	s.ops.Close()
+	s.status.Close()
 	s.archive.close()
 	s.failover.close()
 	s.hold.close()
 	s.dropSpares()
-}
-
-func (s *Server) reload() error {
-	s.sharing.reloadedAt.Store(new(time.Now()))
-	return s.process.Signal(syscall.SIGHUP)
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
-}
-
-func removeIfExists(paths ...string) error {
-	for _, path := range paths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("clear the way: %w", err)
-		}
-	}
-	return nil
 }

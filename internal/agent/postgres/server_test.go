@@ -12,6 +12,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/local"
 	"holdfast/internal/tools/testkit"
@@ -37,7 +38,7 @@ func TestServerOutlivesItsAgentAndNoProcessOutlivesStop(t *testing.T) {
 		// A backend that computes does not notice that its postmaster has died.
 		orphan := a.begin("do $$ begin loop end loop; end $$")
 		a.await("exists (select from pg_stat_activity where state = 'active' and query like 'do %')")
-		testkit.Must(t, a.Process().Signal(syscall.SIGKILL))
+		testkit.Must(t, a.Process.Signal(syscall.SIGKILL))
 		testkit.Receive(t, a.exited)
 		testkit.Receive(t, a.exited)
 		if len(local.ServerPIDs(a.opts.DataDir)) == 0 {
@@ -148,11 +149,11 @@ func TestCheckSettings(t *testing.T) {
 	} {
 		name, value, _ := strings.Cut(setting, "=")
 		settings := map[string]string{name: value}
-		if err := postgres.CheckSettings(settings); (err == nil) != allowed {
+		if err := pgconf.CheckSettings(settings); (err == nil) != allowed {
 			t.Errorf("%q: got %v", setting, err)
 		}
-		if allowed && strings.Count(postgres.FormatSettings(settings), "\n") != 1 {
-			t.Errorf("%q is written as %q", setting, postgres.FormatSettings(settings))
+		if allowed && strings.Count(pgconf.Format(settings), "\n") != 1 {
+			t.Errorf("%q is written as %q", setting, pgconf.Format(settings))
 		}
 	}
 }
@@ -239,7 +240,7 @@ func TestStopShowsNobodyAWaitingCommit(t *testing.T) {
 func TestKilledAgentAndPostmasterShowNobodyAWaitingCommit(t *testing.T) {
 	testNobodySeesAWaitingCommit(t, func(a *node) {
 		a.Close() // as the agent's death would
-		testkit.Must(a.t, a.Process().Signal(syscall.SIGKILL))
+		testkit.Must(a.t, a.Process.Signal(syscall.SIGKILL))
 		<-a.exited
 		time.Sleep(300 * time.Millisecond) // until the next agent comes
 	})
@@ -250,7 +251,7 @@ func TestServerWithALoggingCollectorEndsByItself(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a := newNode(t, version, "a", func(o *engine.Options) { o.Settings["logging_collector"] = "on" })
 		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
-		testkit.Must(t, a.Process().Signal(syscall.SIGQUIT))
+		testkit.Must(t, a.Process.Signal(syscall.SIGQUIT))
 		a.awaitGone()
 	})
 }

@@ -8,14 +8,12 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -23,18 +21,6 @@ import (
 // ALTER SYSTEM has stored there. A standby's makes the same changes to its own file, and
 // reloads when the primary has. Each also reads what is in force after any reload, whatever
 // caused it, and a standby serves reads only while that is the same as on the primary.
-
-// ownSetting matches what says where a node is or what it is for, and so stays with it.
-var ownSetting = regexp.MustCompile(`^(cluster_name|recovery_min_apply_delay|external_pid_file|ident_file|log_directory|unix_socket_\w*|ssl|ssl_\w*_(file|dir))$`)
-
-// shared leaves only what is to be the same on every node.
-func (o overrides) shared() overrides {
-	for _, name := range o.reserved() {
-		delete(o, name)
-	}
-	maps.DeleteFunc(o, func(name, _ string) bool { return ownSetting.MatchString(name) })
-	return o
-}
 
 // bulletin is the body of a cluster.Bulletin.
 type bulletin struct {
@@ -50,9 +36,8 @@ func (b bulletin) edition() edition { return edition{b.Epoch, b.Serial, b.Overri
 
 // settingsKeeper is the state of the work on settings that Status starts.
 type settingsKeeper struct {
-	reloadedAt atomic.Pointer[time.Time] // by the agent
-	inherited  cluster.Overrides         // belongs to the ops
-	obeying    sync.Mutex                // is held while a standby makes the primary's changes
+	inherited cluster.Overrides // belongs to the ops
+	obeying   sync.Mutex        // is held while a standby makes the primary's changes
 
 	mu       sync.Mutex
 	working  bool
@@ -76,11 +61,6 @@ type settingsKeeper struct {
 	knows   string            // the last of those that it has acted on
 	leader  bulletin          // what that one said
 	refused []string          // the settings in it that this server would not store
-}
-
-func hasCode(err error, code string) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refusal.Code == code
 }
 
 // Reloaded says that the server has been seen to read its files.
@@ -107,8 +87,8 @@ func (s *Server) noteReload() {
 		k.readAt = time.Now().Add(ownReloadPause)
 	}
 	k.reloads++
-	at, p := k.reloadedAt.Load(), k.profile
-	if at == nil || time.Since(*at) > ownReload || p == nil || p.applied != digest(s.readOverrides().shared()) ||
+	at, p := s.ReloadedAt.Load(), k.profile
+	if at == nil || time.Since(*at) > ownReload || p == nil || p.applied != digest(s.readOverrides().Shared()) ||
 		!p.edited.Equal(s.edited("postgresql.conf")) {
 		k.doubted = k.reloads
 	}
@@ -119,7 +99,7 @@ func (k *settingsKeeper) outdated() bool {
 }
 
 func (s *Server) edited(file string) (at time.Time) {
-	if info, err := os.Stat(s.dataPath(file)); err == nil {
+	if info, err := os.Stat(s.DataPath(file)); err == nil {
 		at = info.ModTime()
 	}
 	return at
@@ -155,7 +135,7 @@ func (s *Server) noticeEdit() {
 		return
 	}
 	o, held := s.readProposed()
-	if text := o.shared().text(); !bytes.Equal(text, k.stored) || held != k.held {
+	if text := o.Shared().Text(); !bytes.Equal(text, k.stored) || held != k.held {
 		k.stored, k.held, k.stale = text, held, true
 	}
 	if held {
@@ -164,7 +144,7 @@ func (s *Server) noticeEdit() {
 }
 
 func (s *Server) tendSettings(status *cluster.Status, instance string, standby bool, loaded time.Time) {
-	k, beat := &s.sharing, s.opts.Leader()
+	k, beat := &s.sharing, s.Opts.Leader()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if instance != k.instance {
@@ -243,11 +223,11 @@ func (s *Server) startSharing() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if k.working = false; err != nil {
-			s.opts.Log.Debug("cannot compare the server's settings", "error", err)
-			k.stale, k.retryAt = true, time.Now().Add(slotInterval)
+			s.Opts.Log.Debug("cannot compare the server's settings", "error", err)
+			k.stale, k.retryAt = true, time.Now().Add(pgnode.CheckInterval)
 		}
 		if s.startSharing(); err == nil {
-			s.opts.Changed()
+			s.Opts.Changed()
 		}
 	}()
 }
@@ -265,7 +245,7 @@ func (s *Server) share() error {
 		_ = s.publish(p) // the overrides need not wait for the logins; any error recurs below
 	}
 	if p == nil || outdated {
-		ctx, cancel := context.WithTimeout(context.Background(), dropPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), pgnode.Patience)
 		defer cancel()
 		var err error
 		if p, err = s.readProfile(ctx, cmp.Or(p, &profile{}).custom); err != nil {
@@ -296,8 +276,8 @@ func (s *Server) publish(p *profile) error {
 	k.mu.Lock()
 	k.own = &cluster.Bulletin{ID: digest(map[string]string{"": string(body)}), Body: body}
 	k.mu.Unlock()
-	s.opts.Changed()
-	onlyProposed := differences(parseOverrides(now.text), s.readOverrides().shared())
+	s.Opts.Changed()
+	onlyProposed := differences(pgconf.Parse(now.text), s.readOverrides().Shared())
 	return errors.Join(s.noteShared(now, now.unsureOf(onlyProposed), onlyProposed), s.recordSizes(p.sizes))
 }
 
@@ -323,8 +303,8 @@ func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
 		k.knows, k.leader, k.refused = offered.ID, b, refused
 	}
 	if reloaded {
-		defer k.reloadedAt.Store(nil) // this one is meant to change something
-		return s.reload()
+		defer s.ReloadedAt.Store(nil) // this one is meant to change something
+		return s.Reload()
 	}
 	return nil
 }

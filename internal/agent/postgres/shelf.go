@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -25,11 +27,9 @@ import (
 
 const (
 	// shelfName is that of a directory in each database's, and of the shelfNote in the data directory. Backups pass over both.
-	shelfName = tempPrefix + ".holdfast.unlogged"
+	shelfName = pgnode.TempPrefix + ".holdfast.unlogged"
 
-	endCommand = "recovery_end_command"
-
-	// unshelveCommand is the endCommand while there are shelves. It runs after the empty files are made and before any session may open them.
+	// unshelveCommand is the EndCommand while there are shelves. It runs after the empty files are made and before any session may open them.
 	// With that status the server ends, and so never serves a part of them.
 	unshelveCommand = "test ! -e " + shelfName + " || for d in base/*/" + shelfName + " pg_tblspc/*/PG_*/*/" + shelfName +
 		`; do test ! -d "$d" || find "$d" -type f -exec ln -f -t "$d/.." {} + || exit 126; done`
@@ -63,7 +63,7 @@ func (s *Server) Shelve(ctx context.Context) error {
 		return err
 	}
 	defer s.noteStop()
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (s *Server) Shelve(ctx context.Context) error {
 	if err := errors.Join(err, s.clearShelves()); err != nil {
 		return err
 	}
-	checkpoint := cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}
+	checkpoint := cluster.Position{Epoch: control.Number("Latest checkpoint's TimeLineID"), LSN: at}
 	defer s.markShutdown(instance, checkpoint)
 	if err := s.fillShelves(control); err != nil {
 		return err
@@ -91,12 +91,12 @@ func (s *Server) shutDownCleanly(ctx context.Context) error {
 	defer cancel()
 	watch.Go(func() {
 		for wait.Sleep(watching, reloadMargin) == nil {
-			if checkpointer := loggate.StuckExits(s.opts.DataDir); checkpointer != 0 && s.writeRole(role{quorum: &cluster.Quorum{}}) == nil {
+			if checkpointer := loggate.StuckExits(s.Opts.DataDir); checkpointer != 0 && s.writeRole(role{quorum: &cluster.Quorum{}}) == nil {
 				_ = syscall.Kill(checkpointer, syscall.SIGHUP) // the postmaster passes none on by now; it may have ended
 			}
 		}
 	})
-	return s.process.Shutdown(ctx, syscall.SIGINT, shelvePatience)
+	return s.Process.Shutdown(ctx, syscall.SIGINT, shelvePatience)
 }
 
 // markShutdown moves the archive's mark over what the server has archived on its way down, which is all but that checkpoint if the archive works.
@@ -112,11 +112,11 @@ func (s *Server) markShutdown(instance string, checkpoint cluster.Position) {
 	}
 }
 
-func (s *Server) fillShelves(control controlData) error {
-	pageSize, perFile := int(control.number("Database block size")), uint32(control.number("Blocks per segment of large relation"))
-	for _, first := range UnloggedFiles(s.opts.DataDir) {
+func (s *Server) fillShelves(control pgnode.ControlData) error {
+	pageSize, perFile := int(control.Number("Database block size")), uint32(control.Number("Blocks per segment of large relation"))
+	for _, first := range UnloggedFiles(s.Opts.DataDir) {
 		for _, fork := range []string{"", "_fsm", "_vm"} {
-			for part, path := uint32(0), first+fork; exists(path); part, path = part+1, fmt.Sprintf("%s%s.%d", first, fork, part+1) {
+			for part, path := uint32(0), first+fork; pgnode.Exists(path); part, path = part+1, fmt.Sprintf("%s%s.%d", first, fork, part+1) {
 				place, err := s.placeOnShelf(path)
 				if err := errors.Join(err, resetGist(path, pageSize, part*perFile), os.Link(path, place)); err != nil {
 					return err
@@ -130,26 +130,26 @@ func (s *Server) fillShelves(control controlData) error {
 // placeOnShelf takes the path of a relation's file.
 func (s *Server) placeOnShelf(path string) (place string, err error) {
 	shelf := filepath.Join(filepath.Dir(path), shelfName)
-	if !exists(shelf) {
-		err = errors.Join(os.Mkdir(shelf, s.tools.dirMode()), s.tools.own(shelf))
+	if !pgnode.Exists(shelf) {
+		err = errors.Join(os.Mkdir(shelf, s.Tools.DirMode()), s.Tools.Own(shelf))
 	}
 	return filepath.Join(shelf, filepath.Base(path)), err
 }
 
 func (s *Server) sealShelves(note []byte) error {
 	for _, shelf := range s.shelves() {
-		if err := errors.Join(syncDir(shelf), syncDir(filepath.Dir(shelf))); err != nil {
+		if err := errors.Join(pgnode.SyncDir(shelf), pgnode.SyncDir(filepath.Dir(shelf))); err != nil {
 			return err
 		}
 	}
-	return s.tools.write(s.dataPath(shelfName), note)
+	return s.Tools.Write(s.DataPath(shelfName), note)
 }
 
 func (s *Server) shelves() (dirs []string) {
-	for _, space := range append(s.tablespaces("*"), s.dataPath("base")) {
+	for _, space := range append(s.tablespaces("*"), s.DataPath("base")) {
 		databases, _ := os.ReadDir(space) // the server reports a tablespace that is missing
 		for _, database := range databases {
-			if shelf := filepath.Join(space, database.Name(), shelfName); exists(shelf) {
+			if shelf := filepath.Join(space, database.Name(), shelfName); pgnode.Exists(shelf) {
 				dirs = append(dirs, shelf)
 			}
 		}
@@ -191,11 +191,11 @@ func resetGist(path string, pageSize int, number uint32) error {
 	}
 }
 
-func (s *Server) isShelved() bool { return exists(s.dataPath(shelfName)) }
+func (s *Server) isShelved() bool { return pgnode.Exists(s.DataPath(shelfName)) }
 
 func (s *Server) hasShelvesFor(end cluster.Position) bool {
 	var note shelfNote
-	text, _ := os.ReadFile(s.dataPath(shelfName)) // there is seldom one
+	text, _ := os.ReadFile(s.DataPath(shelfName)) // there is seldom one
 	return json.Unmarshal(text, &note) == nil && note.endsAt(end)
 }
 
@@ -225,7 +225,7 @@ func (s *Server) readyShelves(ctx context.Context) error {
 	if err := s.enforce(ctx, role{}); err != nil {
 		return err
 	}
-	if err := s.ops.await(ctx, "select setting <> '' or source = 'command line' from pg_settings where name = '"+endCommand+"'"); err != nil {
+	if err := s.ops.Await(ctx, "select setting <> '' or source = 'command line' from pg_settings where name = '"+pgconf.EndCommand+"'"); err != nil {
 		return err
 	}
 	_, err := s.awaitEndOfLog(ctx, false)
@@ -237,7 +237,7 @@ func (s *Server) abandonShelves() error {
 	if !s.isShelved() {
 		return nil
 	}
-	s.opts.Log.Info("the log has gone on, so the files of the unlogged tables that a stop had kept are out of date")
+	s.Opts.Log.Info("the log has gone on, so the files of the unlogged tables that a stop had kept are out of date")
 	return s.clearShelves()
 }
 
@@ -247,14 +247,14 @@ func (s *Server) spendShelves() {
 		return
 	}
 	if err := s.clearShelves(); err != nil {
-		s.opts.Log.Warn("cannot remove the links to the unlogged tables", "error", err)
+		s.Opts.Log.Warn("cannot remove the links to the unlogged tables", "error", err)
 	}
 }
 
 // clearShelves removes the note first.
 func (s *Server) clearShelves() (err error) {
 	if s.isShelved() {
-		if err := errors.Join(os.Remove(s.dataPath(shelfName)), syncDir(s.opts.DataDir)); err != nil {
+		if err := errors.Join(os.Remove(s.DataPath(shelfName)), pgnode.SyncDir(s.Opts.DataDir)); err != nil {
 			return err
 		}
 	}

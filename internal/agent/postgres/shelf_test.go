@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -27,8 +28,8 @@ func TestShelvesFitOnlyTheLogThatEndsWithTheirCheckpoint(t *testing.T) {
 
 func TestAShutdownCheckpointIsFoundAcrossPagesAndSegments(t *testing.T) {
 	const segmentSize, pageSize, length, aligned, online = 4 * 8192, 8192, 114, 120, 0x10
-	s := &Server{segmentSize: segmentSize}
-	s.opts.DataDir = t.TempDir()
+	s := &Server{Node: &pgnode.Node{}, segmentSize: segmentSize}
+	s.Opts.DataDir = t.TempDir()
 	if err := os.Mkdir(s.LogDir(), 0o700); err != nil {
 		t.Fatal(err)
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 
+	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -76,7 +77,7 @@ func (s *Server) SendShelves(w io.Writer, end cluster.Position) error {
 		if err != nil {
 			return err
 		}
-		dir, _ := filepath.Rel(s.opts.DataDir, filepath.Dir(shelf)) // it is below that
+		dir, _ := filepath.Rel(s.Opts.DataDir, filepath.Dir(shelf)) // it is below that
 		for _, file := range files {
 			if err := sendFile(archive, filepath.Join(shelf, file.Name()), filepath.Join(dir, file.Name())); err != nil {
 				return err
@@ -84,7 +85,7 @@ func (s *Server) SendShelves(w io.Writer, end cluster.Position) error {
 		}
 	}
 	// The note goes before any file does, so this fails if one was missed.
-	if err := sendFile(archive, s.dataPath(shelfName), shelfName); err != nil {
+	if err := sendFile(archive, s.DataPath(shelfName), shelfName); err != nil {
 		return err
 	}
 	return archive.Close()
@@ -115,7 +116,7 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 		}
 	}()
 	var barred bool
-	if err := s.ops.row(ctx, "select source = 'command line' from pg_settings where name = '"+endCommand+"'", &barred); err != nil {
+	if err := s.ops.Row(ctx, "select source = 'command line' from pg_settings where name = '"+pgconf.EndCommand+"'", &barred); err != nil {
 		return err
 	} else if barred {
 		return errors.New("an older release has started this server")
@@ -146,7 +147,7 @@ func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
 	if parseRelationFile(header.Name).relation == "" {
 		return fmt.Errorf("%q is no relation's file", header.Name)
 	}
-	path, err := s.placeOnShelf(s.dataPath(header.Name))
+	path, err := s.placeOnShelf(s.DataPath(header.Name))
 	if err != nil {
 		return err
 	}
@@ -154,10 +155,10 @@ func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
 	if syscall.Statfs(filepath.Dir(path), &disk) == nil && int64(disk.Bavail)*disk.Bsize < header.Size+spareRoom {
 		return fmt.Errorf("%s: %w", header.Name, syscall.ENOSPC)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, s.tools.fileMode(path))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, s.Tools.FileMode(path))
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, content)
-	return errors.Join(err, s.tools.own(path), file.Sync(), file.Close())
+	return errors.Join(err, s.Tools.Own(path), file.Sync(), file.Close())
 }

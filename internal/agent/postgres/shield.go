@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // Two things end a worker's wait for the standbys and leave it alive to confirm the commit: a cancel, and its postmaster's death.
@@ -83,14 +85,14 @@ func (s *shield) tie(postmaster int) error {
 	if err != nil {
 		return err
 	}
-	pipes, err := openPipes(postmaster)
+	pipes, err := pgnode.OpenPipes(postmaster)
 	if err != nil {
 		unix.Close(pidfd)
 		return fmt.Errorf("the postmaster: %w", err)
 	}
 	go func() {
-		defer closeAll(append(pipes, pidfd))
-		for s.duty.Err() == nil && !hasEnded(pidfd, int(slotRetry.Milliseconds())) {
+		defer pgnode.CloseAll(append(pipes, pidfd))
+		for s.duty.Err() == nil && !hasEnded(pidfd, int(pgnode.RetryPause.Milliseconds())) {
 		}
 		if hasEnded(pidfd, 0) {
 			s.mu.Lock()

@@ -16,6 +16,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -61,11 +63,11 @@ type copyState struct {
 }
 
 // readCopies counts only those that a consumer could go on with.
-func (s *Server) readCopies(ctx context.Context, conn *session) (*copyState, error) {
+func (s *Server) readCopies(ctx context.Context, conn *pgnode.Session) (*copyState, error) {
 	state := &copyState{since: time.Now()}
 	var entries []listedCopy
 	var lacks []string
-	err := conn.row(ctx, copiesQuery, &entries, &state.logEnd)
+	err := conn.Row(ctx, copiesQuery, &entries, &state.logEnd)
 	for _, entry := range entries {
 		if entry.Confirmed != 0 && s.isWhole(entry.slotSpan) {
 			state.has = append(state.has, entry)
@@ -121,10 +123,10 @@ type slotCopier struct {
 	failure  error
 }
 
-func (c *slotCopier) step(ctx context.Context, conn *session) error {
+func (c *slotCopier) step(ctx context.Context, conn *pgnode.Session) error {
 	state, err := c.look(ctx, conn)
-	leader := c.opts.Leader()
-	if err != nil || leader == nil || c.opts.ForReports {
+	leader := c.Opts.Leader()
+	if err != nil || leader == nil || c.Opts.ForReports {
 		return err
 	}
 	if time.Since(c.syncedAt) < syncInterval && (!state.lacksAny() || time.Since(state.since) > syncInterval) {
@@ -133,7 +135,7 @@ func (c *slotCopier) step(ctx context.Context, conn *session) error {
 	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.failover.syncing.Store(&cancel)
-	if _, follows := c.epochs(); follows != leader.Upstream.Epoch {
+	if _, follows := c.Epochs(); follows != leader.Upstream.Epoch {
 		return nil
 	}
 	c.failure = c.sync(attempt, conn, leader.Upstream, state)
@@ -143,13 +145,13 @@ func (c *slotCopier) step(ctx context.Context, conn *session) error {
 }
 
 // look publishes what it finds.
-func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error) {
+func (c *slotCopier) look(ctx context.Context, conn *pgnode.Session) (*copyState, error) {
 	state, err := c.readCopies(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.markHorizons(ctx, conn, state.has); err != nil {
-		c.opts.Log.Debug("cannot mark a slot's copy", "error", err) // a promotion would only end more sessions
+		c.Opts.Log.Debug("cannot mark a slot's copy", "error", err) // a promotion would only end more sessions
 	}
 	state.failure, state.missed = c.failure, map[string]time.Time{}
 	last := cmp.Or(c.failover.copies.Load(), state)
@@ -163,14 +165,14 @@ func (c *slotCopier) look(ctx context.Context, conn *session) (*copyState, error
 	return state, nil
 }
 
-func (c *slotCopier) sync(ctx context.Context, conn *session, primary cluster.Upstream, state *copyState) error {
+func (c *slotCopier) sync(ctx context.Context, conn *pgnode.Session, primary cluster.Upstream, state *copyState) error {
 	originals, err := c.consult(ctx, primary, state)
 	if err != nil {
 		return err
 	}
 	err = c.dropStrandedSlots(ctx)
 	if after, failure := c.look(ctx, conn); failure != nil || len(after.has) < len(originals) || after.lacksAny() {
-		anchor, failure := c.replicate(ctx)
+		anchor, failure := c.Replicate(ctx)
 		if failure != nil {
 			return failure
 		}
@@ -184,19 +186,19 @@ func (c *slotCopier) sync(ctx context.Context, conn *session, primary cluster.Up
 func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, state *copyState) ([]original, error) {
 	ctx, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()
-	config, err := c.connConfig(upstream.SQLAddr)
+	config, err := c.ConnConfig(upstream.SQLAddr)
 	if err != nil {
 		return nil, err
 	}
-	primary := &session{config: config}
-	defer primary.close()
+	primary := &pgnode.Session{Config: config}
+	defer primary.Close()
 	originals, err := readOriginals(ctx, primary, state.logEnd)
 	var remedies []string
 	for _, slot := range originals {
 		// The consumer had confirmed more to the last primary than this one knows of. PostgreSQL stops at such a copy, and leaves the rest.
 		i := slices.IndexFunc(state.has, func(own listedCopy) bool { return own.Name == slot.Name && own.Confirmed > slot.Confirmed })
 		if i >= 0 && c.failure != nil {
-			remedies = append(remedies, fmt.Sprintf(advanceQuery, literal(slot.Name), state.has[i].Confirmed))
+			remedies = append(remedies, fmt.Sprintf(advanceQuery, pgconf.Literal(slot.Name), state.has[i].Confirmed))
 		}
 	}
 	// A slot's restart_lsn moves only to such a record, which a server logs every 15 s at most.
@@ -204,8 +206,8 @@ func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, sta
 		remedies = append(remedies, "select pg_log_standby_snapshot()")
 	}
 	for _, remedy := range remedies {
-		if err := primary.exec(ctx, remedy); err != nil {
-			c.opts.Log.Debug("cannot make a slot ready to be copied", "error", err) // its consumer may just have taken it
+		if err := primary.Exec(ctx, remedy); err != nil {
+			c.Opts.Log.Debug("cannot make a slot ready to be copied", "error", err) // its consumer may just have taken it
 		}
 	}
 	return originals, err
@@ -217,8 +219,8 @@ func (s *Server) withinLog(originals []original) []original {
 	return slices.DeleteFunc(slices.Clone(originals), func(slot original) bool { return slot.Restart < oldest })
 }
 
-func syncSlots(ctx context.Context, conn *session) error {
-	return conn.use(ctx, func(uncancelled context.Context, conn *pgx.Conn) error {
+func syncSlots(ctx context.Context, conn *pgnode.Session) error {
+	return conn.Use(ctx, func(uncancelled context.Context, conn *pgx.Conn) error {
 		// A promotion would wait for the call, and that for a primary which may never answer.
 		backend := int(conn.PgConn().PID())
 		_, err := conn.Exec(uncancelled, "select pg_sync_replication_slots()")

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/wait"
 )
 
@@ -47,14 +48,14 @@ type horizon struct {
 }
 
 // readHorizon also returns the catalog_xmin of each copy.
-func readHorizon(ctx context.Context, conn *session) (now horizon, needs map[string]uint64, err error) {
-	err = conn.row(ctx, horizonQuery, &now.Xmax, &now.At, &needs)
+func readHorizon(ctx context.Context, conn *pgnode.Session) (now horizon, needs map[string]uint64, err error) {
+	err = conn.Row(ctx, horizonQuery, &now.Xmax, &now.At, &needs)
 	return now, needs, err
 }
 
 // markHorizons gives each new copy its mark.
-func (s *Server) markHorizons(ctx context.Context, conn *session, copies []listedCopy) error {
-	copies = slices.DeleteFunc(slices.Clone(copies), func(slot listedCopy) bool { return exists(s.markPath(slot.Name, horizonMark)) })
+func (s *Server) markHorizons(ctx context.Context, conn *pgnode.Session, copies []listedCopy) error {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(slot listedCopy) bool { return pgnode.Exists(s.markPath(slot.Name, horizonMark)) })
 	if len(copies) == 0 {
 		return nil
 	}
@@ -64,7 +65,7 @@ func (s *Server) markHorizons(ctx context.Context, conn *session, copies []liste
 	}
 	mark, _ := json.Marshal(now) // it is plain data
 	for _, slot := range copies {
-		err = errors.Join(err, s.tools.writeQuickly(s.markPath(slot.Name, horizonMark), string(mark)))
+		err = errors.Join(err, s.Tools.WriteQuickly(s.markPath(slot.Name, horizonMark), string(mark)))
 	}
 	return err
 }
@@ -83,7 +84,7 @@ func (s *Server) exposedCopies(ctx context.Context) (map[string]time.Time, error
 	made := map[string]time.Time{}
 	for slot, xmin := range needs {
 		// One that this node has had as a primary was there when the server started.
-		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !exists(s.markPath(slot, listedMark)) {
+		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !pgnode.Exists(s.markPath(slot, listedMark)) {
 			made[slot] = then.At
 		}
 	}
@@ -100,7 +101,7 @@ func (s *Server) endEarlyReaders(ctx context.Context) error {
 		return err
 	}
 	until := slices.MaxFunc(slices.Collect(maps.Values(made)), time.Time.Compare)
-	s.opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
+	s.Opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
 	oldest, err := s.endSessions(ctx, until)
 	if err != nil || oldest == nil {
 		return err
@@ -110,7 +111,7 @@ func (s *Server) endEarlyReaders(ctx context.Context) error {
 	}
 	maps.DeleteFunc(made, func(_ string, at time.Time) bool { return at.Before(*oldest) })
 	lost := slices.Sorted(maps.Keys(made))
-	s.opts.Log.Warn("giving up failover slots, since a session that could prune their catalog rows does not end", "slots", lost, "backend_start", *oldest)
+	s.Opts.Log.Warn("giving up failover slots, since a session that could prune their catalog rows does not end", "slots", lost, "backend_start", *oldest)
 	return s.addMarks(exposedMark, lost)
 }
 
@@ -120,9 +121,9 @@ func (s *Server) endSessions(ctx context.Context, until time.Time) (oldest *time
 	for began := time.Now(); ; {
 		var pids []int
 		late := time.Since(began) > exitPatience
-		err = s.ops.row(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)), &pids, &oldest, nil)
+		err = s.ops.Row(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)), &pids, &oldest, nil)
 		// A full server has room again only once one of them has exited.
-		if late || len(pids) == 0 && !hasCode(err, tooManyConnections) {
+		if late || len(pids) == 0 && !pgnode.HasCode(err, tooManyConnections) {
 			return oldest, err
 		}
 		for _, pid := range pids {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/loggate"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // PostgreSQL's quorum counts senders, not standbys. A receiver whose connection is
@@ -27,11 +29,7 @@ import (
 // are furthest ahead stay, as many as a commit needs, since nobody else has that log.
 
 const (
-	slotPrefix   = loggate.SlotPrefix
-	slotInterval = 100 * time.Millisecond
-	// slotRetry is the pause after a change that failed.
-	slotRetry    = time.Second
-	dropPatience = 5 * time.Second
+	slotPrefix = loggate.SlotPrefix
 )
 
 // slotName allows for a slot's name being shorter than a node's, and having no hyphen.
@@ -67,21 +65,21 @@ type slotKeeper struct {
 
 // tendSlots makes its changes beside Status, since they wait for the disk.
 func (s *Server) tendSlots(ctx context.Context, instance string) {
-	k, members := &s.slots, s.opts.Members()
+	k, members := &s.slots, s.Opts.Members()
 	subject := append([]string{instance}, members...)
-	if len(members) == 0 || k.changing.Load() || time.Since(k.checkedAt) < slotInterval && slices.Equal(subject, k.checkedFor) {
+	if len(members) == 0 || k.changing.Load() || time.Since(k.checkedAt) < pgnode.CheckInterval && slices.Equal(subject, k.checkedFor) {
 		return
 	}
 	k.checkedAt, k.checkedFor = time.Now(), subject
 	s.endNamesakes(ctx, members)
 	var all, idle, used, behind, wanted, names, slots []string
 	for _, member := range members {
-		if member != s.opts.Name {
-			wanted, names, slots = append(wanted, slotName(member)), append(names, literal(member)), append(slots, literal(slotName(member)))
+		if member != s.Opts.Name {
+			wanted, names, slots = append(wanted, slotName(member)), append(names, pgconf.Literal(member)), append(slots, pgconf.Literal(slotName(member)))
 		}
 	}
-	if err := s.status.row(ctx, fmt.Sprintf(slotsQuery, strings.Join(names, ","), strings.Join(slots, ",")), &all, &idle, &used, &behind); err != nil {
-		s.opts.Log.Debug("cannot list the replication slots", "error", err)
+	if err := s.status.Row(ctx, fmt.Sprintf(slotsQuery, strings.Join(names, ","), strings.Join(slots, ",")), &all, &idle, &used, &behind); err != nil {
+		s.Opts.Log.Debug("cannot list the replication slots", "error", err)
 		return
 	}
 	drop := slices.DeleteFunc(idle, func(slot string) bool { return slices.Contains(wanted, slot) && !slices.Contains(used, slot) })
@@ -95,38 +93,38 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 	go func() {
 		defer k.changing.Store(false)
 		if err := s.changeSlots(drop, behind, create); err != nil && instance == s.Instance() {
-			s.opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
-			time.Sleep(slotRetry)
+			s.Opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
+			time.Sleep(pgnode.RetryPause)
 		}
 	}()
 }
 
 // changeSlots ends with the server at the latest. It goes on after a failure, so that one slot does not hold up the rest.
 func (s *Server) changeSlots(drop, behind, create []string) (err error) {
-	ctx, conn := context.Background(), session{config: s.admin}
-	defer conn.close()
+	ctx, conn := context.Background(), pgnode.Session{Config: s.Login}
+	defer conn.Close()
 	for _, slot := range drop {
-		err = errors.Join(err, conn.exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active and slot_name = "+literal(slot)))
+		err = errors.Join(err, conn.Exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active and slot_name = "+pgconf.Literal(slot)))
 	}
 	for _, slot := range behind {
-		s.opts.Log.Warn("a standby is too far behind for its log to be kept", "slot", slot)
-		attempt, cancel := context.WithTimeout(ctx, dropPatience)
-		err = errors.Join(err, conn.await(attempt, `select count(case when active then pg_terminate_backend(active_pid)::text
-			else pg_drop_replication_slot(slot_name)::text end) = 0 from pg_replication_slots where slot_name = `+literal(slot)))
+		s.Opts.Log.Warn("a standby is too far behind for its log to be kept", "slot", slot)
+		attempt, cancel := context.WithTimeout(ctx, pgnode.Patience)
+		err = errors.Join(err, conn.Await(attempt, `select count(case when active then pg_terminate_backend(active_pid)::text
+			else pg_drop_replication_slot(slot_name)::text end) = 0 from pg_replication_slots where slot_name = `+pgconf.Literal(slot)))
 		cancel()
 	}
 	makeSlots := func(late bool) {
 		for _, slot := range create {
 			if slices.Contains(behind, slot) == late {
-				err = errors.Join(err, conn.exec(ctx, "select pg_create_physical_replication_slot("+literal(slot)+
-					") where not exists (select from pg_replication_slots where slot_name = "+literal(slot)+")"))
+				err = errors.Join(err, conn.Exec(ctx, "select pg_create_physical_replication_slot("+pgconf.Literal(slot)+
+					") where not exists (select from pg_replication_slots where slot_name = "+pgconf.Literal(slot)+")"))
 			}
 		}
 	}
 	makeSlots(false)
 	if len(behind) > 0 {
 		// The log must go first, or the standby would come back and hold it again.
-		err = errors.Join(err, conn.exec(ctx, "checkpoint"))
+		err = errors.Join(err, conn.Exec(ctx, "checkpoint"))
 		makeSlots(true)
 	}
 	return err
@@ -137,7 +135,7 @@ func (s *Server) changeSlots(drop, behind, create []string) (err error) {
 func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string, error) {
 	room := 0
 	for _, name := range []string{"max_replication_slots", "max_wal_senders"} {
-		value, known, err := s.settingAtStart(ctx, name, args)
+		value, known, err := s.SettingAtStart(ctx, name, args)
 		if !known {
 			return args, err
 		}
@@ -152,12 +150,12 @@ func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string,
 
 // removeSlots is for a server that has stopped. Whatever starts it next may have no room for them, or never drop them.
 func (s *Server) removeSlots() (err error) {
-	slots, _ := filepath.Glob(s.dataPath("pg_replslot", slotPrefix+"*")) // fails only on a bad pattern
+	slots, _ := filepath.Glob(s.DataPath("pg_replslot", slotPrefix+"*")) // fails only on a bad pattern
 	for _, path := range slots {
 		// The server deletes a half-removed slot under this name, and would not start with one under its own.
 		doomed := strings.TrimSuffix(path, ".tmp") + ".tmp"
 		if path != doomed {
-			err = errors.Join(err, os.RemoveAll(doomed), os.Rename(path, doomed), syncDir(filepath.Dir(path)))
+			err = errors.Join(err, os.RemoveAll(doomed), os.Rename(path, doomed), pgnode.SyncDir(filepath.Dir(path)))
 		}
 		err = errors.Join(err, os.RemoveAll(doomed))
 	}

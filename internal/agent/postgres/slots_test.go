@@ -146,7 +146,7 @@ func TestAStandbyWaitsForItsSlot(t *testing.T) {
 		wantWarning(t, a.Admin(), false)
 		b.exec("alter system set primary_slot_name = ''", "select pg_reload_conf()") // its Status is not called, which would undo this
 		testkit.Eventually(t, "the gate turns it away", func() error {
-			if !strings.Contains(string(a.Process().LogSince(0)), `"b@2" is a standby's`) {
+			if !strings.Contains(string(a.Process.LogSince(0)), `"b@2" is a standby's`) {
 				return errors.New("not yet")
 			}
 			return nil

@@ -4,6 +4,9 @@ import (
 	"context"
 	"os"
 	"syscall"
+
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // max_slot_wal_keep_size may be more than the disk has free. So when a logical slot is about to fill that, the agent lowers the limit
@@ -37,8 +40,8 @@ func (r retention) limit() int64 {
 
 // boundSlots is a chore.
 func (s *Server) boundSlots(ctx context.Context) error {
-	settings, err := os.ReadFile(s.serverPath(slotSettings))
-	if lowered := parseOverrides(settings)[slotLimit] != ""; err != nil || !lowered && s.slotsWith("state") == nil {
+	settings, err := os.ReadFile(s.ServerPath(slotSettings))
+	if lowered := pgconf.Parse(settings)[slotLimit] != ""; err != nil || !lowered && s.slotsWith("state") == nil {
 		return nil //nolint:nilerr // an earlier release has started the server
 	}
 	if !s.failover.bounding.CompareAndSwap(false, true) {
@@ -49,17 +52,17 @@ func (s *Server) boundSlots(ctx context.Context) error {
 	if err := syscall.Statfs(s.LogDir(), &disk); err != nil {
 		return err
 	}
-	conn := session{config: s.admin, rescue: s.rescue}
-	defer conn.close()
+	conn := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer conn.Close()
 	var slot string
 	r := retention{free: int64(disk.Bavail) * disk.Bsize, disk: int64(disk.Blocks) * disk.Bsize}
-	if err := conn.row(ctx, retentionQuery, &slot, &r.kept, &r.keepSize, &r.walSize); err != nil {
+	if err := conn.Row(ctx, retentionQuery, &slot, &r.kept, &r.keepSize, &r.walSize); err != nil {
 		return err
 	}
 	var limit *string
 	if r.limit() > 0 {
-		limit = new(megabytes(uint64(r.limit() >> 20)))
-		s.opts.Log.Warn("invalidating a logical slot, whose log would fill the disk; its consumer must start from a new copy", "slot", slot, "kept_mb", r.kept>>20, "free_mb", r.free>>20)
+		limit = new(pgconf.Megabytes(uint64(r.limit() >> 20)))
+		s.Opts.Log.Warn("invalidating a logical slot, whose log would fill the disk; its consumer must start from a new copy", "slot", slot, "kept_mb", r.kept>>20, "free_mb", r.free>>20)
 	}
 	if err := s.failover.lock(ctx); err != nil {
 		return err
@@ -69,5 +72,5 @@ func (s *Server) boundSlots(ctx context.Context) error {
 	if err != nil || limit == nil {
 		return err
 	}
-	return conn.exec(ctx, "checkpoint")
+	return conn.Exec(ctx, "checkpoint")
 }

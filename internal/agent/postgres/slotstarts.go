@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control/pgservices"
 )
@@ -45,27 +46,27 @@ type original struct {
 func (slot slotSpan) birthMark() string { return fmt.Sprintf("holdfast.made.%X", uint64(slot.Restart)) }
 
 func (s *Server) snapshotPath(at cluster.LSN) string {
-	return s.dataPath("pg_logical", "snapshots", fmt.Sprintf("%X-%X.snap", uint32(at>>32), uint32(at)))
+	return s.DataPath("pg_logical", "snapshots", fmt.Sprintf("%X-%X.snap", uint32(at>>32), uint32(at)))
 }
 
 // isWhole reports whether this node's slot is proved to send every change of each transaction.
 func (s *Server) isWhole(slot slotSpan) bool {
-	if exists(s.markPath(slot.Name, exposedMark)) {
+	if pgnode.Exists(s.markPath(slot.Name, exposedMark)) {
 		return false
 	}
-	return exists(s.snapshotPath(slot.Restart)) || exists(s.markPath(slot.Name, slot.birthMark())) || exists(s.markPath(slot.Name, listedMark))
+	return pgnode.Exists(s.snapshotPath(slot.Restart)) || pgnode.Exists(s.markPath(slot.Name, slot.birthMark())) || pgnode.Exists(s.markPath(slot.Name, listedMark))
 }
 
-func readOriginals(ctx context.Context, primary *session, before cluster.LSN) (originals []original, err error) {
-	err = primary.row(ctx, fmt.Sprintf(originalsQuery, before), &originals)
+func readOriginals(ctx context.Context, primary *pgnode.Session, before cluster.LSN) (originals []original, err error) {
+	err = primary.Row(ctx, fmt.Sprintf(originalsQuery, before), &originals)
 	return originals, err
 }
 
 // withSnapshots gives the copies what isWhole asks for. A restartpoint may remove a file that no copy needs yet, and then the next call stores it again.
 func (s *Server) withSnapshots(originals []original, copySlots func() error) (err error) {
 	for _, slot := range originals {
-		if path := s.snapshotPath(slot.Restart); slot.Snapshot != nil && !exists(path) {
-			err = errors.Join(err, s.tools.write(path, slot.Snapshot))
+		if path := s.snapshotPath(slot.Restart); slot.Snapshot != nil && !pgnode.Exists(path) {
+			err = errors.Join(err, s.Tools.Write(path, slot.Snapshot))
 		}
 	}
 	err = errors.Join(err, copySlots())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -46,7 +47,7 @@ type layout struct {
 
 // source is one run of a server whose files and log all lie on the upstream's history.
 type source struct {
-	session
+	pgnode.Session
 	layout
 	addr     string
 	upstream cluster.Upstream
@@ -80,7 +81,7 @@ func (src *source) ask(ctx context.Context) error {
 	var started time.Time
 	var fit bool
 	up := src.upstream
-	if err := src.row(ctx, fmt.Sprintf(sourceQuery, up.Epoch, up.History[len(up.History)-1].Start, sourceLag),
+	if err := src.Row(ctx, fmt.Sprintf(sourceQuery, up.Epoch, up.History[len(up.History)-1].Start, sourceLag),
 		&system, &src.segmentSize, &src.pageSize, &src.pagesInFile, &src.checksums, &started, &src.standby, &fit, &src.caughtUp,
 		&src.written.At.Epoch, (*uint64)(&src.written.At.LSN), (*uint64)(&src.written.Redo), &src.written.NextXID, (*uint64)(&src.replayed)); err != nil {
 		return err
@@ -98,7 +99,7 @@ func (src *source) flush(ctx context.Context, wanted cluster.LSN) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
-	go func() { done <- once(ctx, src.config, "checkpoint") }()
+	go func() { done <- pgnode.Once(ctx, src.Config, "checkpoint") }()
 	for src.written.Redo < wanted {
 		select {
 		case err := <-done:
@@ -115,8 +116,8 @@ func (src *source) flush(ctx context.Context, wanted cluster.LSN) error {
 // reached returns the end of a record beyond which nothing that has been read from the source was written.
 func (src *source) reached(ctx context.Context) (at cluster.Position, err error) {
 	if !src.standby { // its log may end within a record
-		const mark = "select set_config('synchronous_commit', 'local', true), ((" + emptyCommit + ") - '0/0')::int8"
-		err = src.row(ctx, mark, nil, (*uint64)(&at.LSN))
+		const mark = "select set_config('synchronous_commit', 'local', true), ((" + pgnode.EmptyCommit + ") - '0/0')::int8"
+		err = src.Row(ctx, mark, nil, (*uint64)(&at.LSN))
 	}
 	if err == nil {
 		err = src.ask(ctx)
@@ -129,7 +130,7 @@ func (src *source) reached(ctx context.Context) (at cluster.Position, err error)
 
 // read returns nil for a file that is missing.
 func (src *source) read(ctx context.Context, name string, length uint64) (content []byte, err error) {
-	err = src.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	err = src.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, "select pg_read_binary_file($1, 0, $2, true)", name, length).Scan(&content)
 	})
 	return content, err
@@ -161,14 +162,14 @@ func (s *Server) streamsItsLog(ctx context.Context, src *source) (bool, error) {
 }
 
 func (s *Server) openSource(ctx context.Context, addr string, upstream cluster.Upstream) (*source, error) {
-	config, err := s.connConfig(addr)
+	config, err := s.ConnConfig(addr)
 	if err != nil {
 		return nil, err
 	}
 	config.ConnectTimeout, config.RuntimeParams["application_name"] = 5*time.Second, rebuildName
-	src := &source{session: session{config: config}, addr: addr, upstream: upstream}
+	src := &source{Session: pgnode.Session{Config: config}, addr: addr, upstream: upstream}
 	if err := src.ask(ctx); err != nil {
-		src.close()
+		src.Close()
 		return nil, err
 	}
 	return src, nil
@@ -187,7 +188,7 @@ func (s *Server) noteSource(src *source, failed bool) {
 func (s *Server) standbySources(ctx context.Context, upstream cluster.Upstream) []*source {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	addrs := slices.DeleteFunc(slices.Clone(s.opts.Peers()), func(addr string) bool { return addr == upstream.SQLAddr || addr == upstream.SuccessorAddr })
+	addrs := slices.DeleteFunc(slices.Clone(s.Opts.Peers()), func(addr string) bool { return addr == upstream.SQLAddr || addr == upstream.SuccessorAddr })
 	if slices.Reverse(addrs); upstream.SuccessorAddr != "" {
 		addrs = append(addrs, upstream.SuccessorAddr)
 	}
@@ -210,12 +211,12 @@ func (s *Server) probe(ctx context.Context, addrs []string, upstream cluster.Ups
 			case errors.Is(err, errNotInEpoch):
 				late.Store(true)
 			case err != nil:
-				s.opts.Log.Debug("a standby cannot be the source of a rebuild", "address", addr, "error", err)
+				s.Opts.Log.Debug("a standby cannot be the source of a rebuild", "address", addr, "error", err)
 			case src.caughtUp:
 				found[i] = src
 			default:
 				late.Store(true)
-				src.close()
+				src.Close()
 			}
 		})
 	}
@@ -233,7 +234,7 @@ func (s *Server) chooseSource(ctx context.Context, upstream cluster.Upstream, lo
 	defer func() {
 		for _, src := range sources {
 			if src != chosen {
-				src.close()
+				src.Close()
 			}
 		}
 	}()

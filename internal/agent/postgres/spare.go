@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -41,11 +42,11 @@ func (s *Server) carrySpares(end cluster.Position, fork cluster.LSN, epoch uint6
 			to = first // which is needed soonest
 		}
 		path := s.segmentPath(epoch, cluster.LSN(to), size)
-		if next = to + size; exists(path) {
+		if next = to + size; pgnode.Exists(path) {
 			continue
 		}
-		if err := os.Rename(s.dataPath("pg_wal", file.name), path); err != nil {
-			s.opts.Log.Warn("cannot keep the spare segments of the log, so the server will delete them", "error", err)
+		if err := os.Rename(s.DataPath("pg_wal", file.name), path); err != nil {
+			s.Opts.Log.Warn("cannot keep the spare segments of the log, so the server will delete them", "error", err)
 			break
 		}
 		carried = true

@@ -13,7 +13,7 @@ const identifySystem = "IDENTIFY_SYSTEM"
 
 // renewSpareSender opens the next one.
 func (s *Server) renewSpareSender(ctx context.Context) error {
-	conn, err := s.replicate(ctx)
+	conn, err := s.Replicate(ctx)
 	if err != nil {
 		return err
 	}
@@ -37,5 +37,5 @@ func (s *Server) takeSender(ctx context.Context) (*pgconn.PgConn, error) {
 		}
 		conn.Close(ctx)
 	}
-	return s.replicate(ctx)
+	return s.Replicate(ctx)
 }

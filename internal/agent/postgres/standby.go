@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -41,12 +42,12 @@ func (s *Server) settleFully(ctx context.Context, patient bool) (cluster.Settled
 		return s.settleClosed(ctx)
 	}
 	settled, err := s.settleAt(ctx, patient)
-	if err != nil || !exists(s.historyPath(settled.Position.Epoch+1)) {
+	if err != nil || !pgnode.Exists(s.historyPath(settled.Position.Epoch+1)) {
 		return settled, err
 	}
 	// The server aims at an epoch whose fork it has not reached, and only a
 	// restart makes it forget. Nothing is lost by that, as the comparison shows.
-	s.opts.Log.Info("restarting the standby, which was short of the last epoch's fork", "position", settled.Position.String())
+	s.Opts.Log.Info("restarting the standby, which was short of the last epoch's fork", "position", settled.Position.String())
 	if err := errors.Join(s.Stop(ctx), s.Start(ctx)); err != nil {
 		return cluster.Settled{}, err
 	}
@@ -87,7 +88,7 @@ func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, e
 		return cluster.Settled{}, err
 	}
 	at := cluster.Position{Epoch: timeline, LSN: end}
-	if err := s.ops.row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &s.segmentSize); err != nil {
+	if err := s.ops.Row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &s.segmentSize); err != nil {
 		return cluster.Settled{}, err
 	}
 	capped, err := s.capTornRecord(at, s.segmentSize)
@@ -131,7 +132,7 @@ func (s *Server) awaitEndOfLog(ctx context.Context, patient bool) (cluster.LSN, 
 		var asleep bool
 		var startup, parked int
 		var replayed, delay string
-		if err := s.ops.row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil); err != nil {
+		if err := s.ops.Row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil); err != nil {
 			return 0, err
 		}
 		var err error
@@ -174,11 +175,11 @@ func wake(ctx context.Context, pid int) error {
 
 // liftDelay suspends the user's apply delay until the standby streams again.
 func (s *Server) liftDelay(ctx context.Context, delay string) error {
-	s.opts.Log.Warn("replaying without the delay, since a promotion needs this standby's vote", "recovery_min_apply_delay", delay)
+	s.Opts.Log.Warn("replaying without the delay, since a promotion needs this standby's vote", "recovery_min_apply_delay", delay)
 	s.mu.Lock()
 	s.delay = delay
 	s.mu.Unlock()
-	return errors.Join(s.ops.exec(ctx, "alter system set recovery_min_apply_delay = 0"), s.reload())
+	return errors.Join(s.ops.Exec(ctx, "alter system set recovery_min_apply_delay = 0"), s.Reload())
 }
 
 // wakePatience is about what a wasted fetch of a segment costs.
@@ -200,8 +201,8 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	if forks && s.carriedTo != upstream.Epoch {
 		s.carried = s.carrySpares(*settled, upstream.History[len(upstream.History)-1].Start, upstream.Epoch)
 	}
-	if s.carriedTo = 0; forks && s.carried && exists(s.historyPath(upstream.Epoch)) { // otherwise writing that file does it
-		if err := syncDir(s.dataPath("pg_wal")); err != nil {
+	if s.carriedTo = 0; forks && s.carried && pgnode.Exists(s.historyPath(upstream.Epoch)) { // otherwise writing that file does it
+		if err := pgnode.SyncDir(s.DataPath("pg_wal")); err != nil {
 			return err
 		}
 	}
@@ -215,6 +216,6 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 		cancel()
 	}
 	// The receiver ignores the last word. It keeps the login that copies failover slots from counting as a client's.
-	conninfo := s.conninfo(upstream.SQLAddr, standbyName(s.opts.Name, upstream.Epoch)) + " replication=database"
-	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.opts.Name)}), s.reload())
+	conninfo := s.conninfo(upstream.SQLAddr, pgnode.StandbyName(s.Opts.Name, upstream.Epoch)) + " replication=database"
+	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.Opts.Name)}), s.Reload())
 }

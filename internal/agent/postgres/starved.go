@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -74,11 +75,11 @@ func (d *doorbell) conninfo(s *Server, addr string) string {
 }
 
 // errLogEnds is a server whose files are ahead of its log.
-var errLogEnds = fmt.Errorf("%w: its log ends too early", errBadData)
+var errLogEnds = fmt.Errorf("%w: its log ends too early", pgnode.ErrBadData)
 
 // checkConsistent tells a closed server from one that has run out of log before its files made sense.
 func (s *Server) checkConsistent(ctx context.Context) error {
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,16 +92,16 @@ func (s *Server) checkConsistent(ctx context.Context) error {
 	if backup != 0 {
 		return errLogEnds
 	}
-	timeline, segmentSize := control.number("Min recovery ending loc's timeline"), control.number("Bytes per WAL segment")
+	timeline, segmentSize := control.Number("Min recovery ending loc's timeline"), control.Number("Bytes per WAL segment")
 	if history, err := s.readHistory(timeline); err == nil { // the first timeline has none
 		from = max(from, history[len(history)-1].Start)
 	}
 	if from >= end {
 		return nil
 	}
-	_, err = engine.Output(s.tools.command(ctx, "pg_waldump", "--quiet", "-s", from.String(), "-e", end.String(),
+	_, err = engine.Output(s.Tools.Command(ctx, "pg_waldump", "--quiet", "-s", from.String(), "-e", end.String(),
 		s.segmentPath(timeline, from, segmentSize), s.segmentPath(timeline, end-1, segmentSize)))
-	if refused(err) {
+	if pgnode.Refused(err) {
 		return fmt.Errorf("%w: %w", errLogEnds, err)
 	}
 	return err

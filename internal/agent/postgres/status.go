@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
-
-// choreInterval spaces the checks that cost more than a query.
-const choreInterval = 2 * time.Second
 
 // briefPause is the longest pause of replay that does not count as a delay.
 const briefPause = time.Second
@@ -38,7 +37,7 @@ select pg_is_in_recovery(),
 
 // Status implements engine.Engine.
 func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) {
-	if engine.State(s.process.PID()) == 'T' {
+	if engine.State(s.Process.PID()) == 'T' {
 		// Its backends may still answer, but nobody can connect.
 		return status, errors.New("the postmaster is stopped by a signal")
 	}
@@ -48,9 +47,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	var loaded time.Time
 	var databases int64
 	var archiving archiving
-	if err := s.status.row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
+	if err := s.status.Row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
 		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &status.Senders, &subscribed, &barred, &verifier, &databases); err != nil {
-		s.process.Hurry()
+		s.Process.Hurry()
 		s.restoreDatabase(err)
 		return status, err
 	}
@@ -62,8 +61,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 
 	s.mu.Lock()
-	epoch, delay, chores := s.epoch, "", time.Since(s.choresAt) > choreInterval
-	if !standby || status.Streaming && status.Flushed.Epoch == s.following {
+	epoch, following := s.Epochs()
+	delay, chores := "", time.Since(s.choresAt) > pgnode.ChoreInterval
+	if !standby || status.Streaming && status.Flushed.Epoch == following {
 		delay, s.delay = s.delay, ""
 	}
 	if chores {
@@ -73,11 +73,11 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	s.mu.Unlock()
 
 	if !standby && epoch == 0 && instance == s.Instance() {
-		defer s.opts.Exited()
+		defer s.Opts.Exited()
 		return status, errors.Join(errors.New(promotedByHand), s.disown(promotedByHand))
 	}
 	if !standby && status.Flushed.LSN != s.flusher.at {
-		s.process.Hurry()
+		s.Process.Hurry()
 	}
 	if err := s.findCauses(ctx, &status, standby, unflushed); err != nil {
 		return status, err
@@ -86,7 +86,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.setSpareSender(nil) // a rehearsal may have overlapped the promotion
 		status.Flushed.Epoch, status.Flushing = epoch, s.awaitsFlush(status.Flushed.LSN, unflushed)
 	}
-	if !standby && (barred || !verifies(verifier, s.opts.AgentPassword)) {
+	if !standby && (barred || !verifies(verifier, s.Opts.AgentPassword)) {
 		s.restoreLogin(ctx)
 	}
 	if !paused || s.unpausedAt.IsZero() {
@@ -105,7 +105,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	s.hastenRetransmits()
 	s.tendSlots(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
-	if !exists(s.unfinishedPath()) {
+	if !pgnode.Exists(s.unfinishedPath()) {
 		status.Unwritten = s.tendStamps()
 		s.unwritten.Store(int64(status.Unwritten))
 		s.tendCopies(databases, standby)
@@ -119,7 +119,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 	status.Warning = cmp.Or(status.Warning, ungated)
 	if delay != "" { // on a primary, ALTER SYSTEM would wait for the next Status
-		err = errors.Join(s.editOverrides(func(o overrides) { o["recovery_min_apply_delay"] = quote(delay) }), s.reload())
+		err = errors.Join(s.editOverrides(func(o pgconf.Values) { o["recovery_min_apply_delay"] = pgconf.Quote(delay) }), s.Reload())
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }
@@ -129,15 +129,15 @@ func (s *Server) Unwritten() time.Duration { return time.Duration(s.unwritten.Lo
 
 // guardOverrides undoes an ALTER SYSTEM that would take over the agent's settings.
 func (s *Server) guardOverrides() error {
-	info, err := os.Stat(s.dataPath(autoConf))
-	if err != nil || info.ModTime().Equal(s.autoChanged) || exists(s.unfinishedPath()) {
+	info, err := os.Stat(s.DataPath(pgconf.AutoConf))
+	if err != nil || info.ModTime().Equal(s.autoChanged) || pgnode.Exists(s.unfinishedPath()) {
 		return nil
 	}
 	s.autoChanged = info.ModTime()
-	if len(s.readOverrides().reserved()) == 0 {
+	if len(s.readOverrides().Reserved()) == 0 {
 		return nil
 	}
-	return errors.Join(s.dropReservedOverrides(), s.reload())
+	return errors.Join(s.dropReservedOverrides(), s.Reload())
 }
 
 // doChores runs beside Status, so that a slow disk does not pass for a dead server.
@@ -146,39 +146,39 @@ func (s *Server) doChores(paused bool) {
 	s.mu.Lock()
 	s.oldest = oldest
 	s.mu.Unlock()
-	if err := s.process.TrimLog(); err != nil {
-		s.opts.Log.Warn("cannot trim the server's log", "error", err)
+	if err := s.Process.TrimLog(); err != nil {
+		s.Opts.Log.Warn("cannot trim the server's log", "error", err)
 	}
 	if err := s.readmitSettings(context.Background()); err != nil {
-		s.opts.Log.Warn("cannot go back to the data directory's postgresql.conf", "error", err)
+		s.Opts.Log.Warn("cannot go back to the data directory's postgresql.conf", "error", err)
 	}
 	if err := s.dropStrandedSlots(context.Background()); err != nil {
-		s.opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
+		s.Opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
 	}
 	if err := s.markTwinSlots(context.Background()); err != nil {
-		s.opts.Log.Warn("cannot compare this standby's logical slots with the primary's", "error", err)
+		s.Opts.Log.Warn("cannot compare this standby's logical slots with the primary's", "error", err)
 	}
 	if err := s.boundSlots(context.Background()); err != nil {
-		s.opts.Log.Warn("cannot bound the log that logical slots keep", "error", err)
+		s.Opts.Log.Warn("cannot bound the log that logical slots keep", "error", err)
 	}
 	if paused && s.outgrown() {
-		s.opts.Log.Info("restarting the standby with the primary's larger limits")
-		s.opts.Exited()
+		s.Opts.Log.Info("restarting the standby with the primary's larger limits")
+		s.Opts.Exited()
 	}
 }
 
 // outgrown reports whether the primary runs with a larger limit than this
 // standby, which then pauses until it is restarted.
 func (s *Server) outgrown() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), choreInterval)
+	ctx, cancel := context.WithTimeout(context.Background(), pgnode.ChoreInterval)
 	defer cancel()
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return false
 	}
-	for name, label := range sizes {
+	for name, label := range pgconf.Sizes {
 		var current uint64
-		if once(ctx, s.admin, "select current_setting('"+name+"')::int", &current) == nil && current < control.number(label) {
+		if pgnode.Once(ctx, s.Login, "select current_setting('"+name+"')::int", &current) == nil && current < control.Number(label) {
 			return true
 		}
 	}

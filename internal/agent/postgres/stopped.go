@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // An agent stops its server as a crash would. But it can then note the state of the log, so that
@@ -40,10 +42,10 @@ func (s *Server) logState() ([]byte, error) {
 func (s *Server) noteStop() {
 	state, err := s.logState()
 	if err == nil {
-		err = s.tools.write(s.dataPath(stopFile), state)
+		err = s.Tools.Write(s.DataPath(stopFile), state)
 	}
 	if err != nil {
-		s.opts.Log.Warn("cannot note the state of the log, so this stop will count as a crash", "error", err)
+		s.Opts.Log.Warn("cannot note the state of the log, so this stop will count as a crash", "error", err)
 	}
 }
 
@@ -84,7 +86,7 @@ func (l *ownLog) agesWithTables() bool {
 	if !written || l.stampOf(l.LogDir()) == 0 || unix.Stat(path, &last) != nil || last.Ctim != last.Mtim {
 		return false
 	}
-	return !slices.ContainsFunc(append(l.tablespaces("*"), l.dataPath("base"), l.dataPath("global")), func(dir string) bool {
+	return !slices.ContainsFunc(append(l.tablespaces("*"), l.DataPath("base"), l.DataPath("global")), func(dir string) bool {
 		var tables unix.Stat_t
 		return unix.Stat(dir, &tables) != nil || tables.Dev != last.Dev
 	})
@@ -93,7 +95,7 @@ func (l *ownLog) agesWithTables() bool {
 // isWhole reports whether the log is as the agent left it. After a crash there is no note of that.
 // A standby is then the better winner, unless the primary has slots to lose.
 func (l *ownLog) isWhole() (bool, error) {
-	left, err := os.ReadFile(l.dataPath(stopFile))
+	left, err := os.ReadFile(l.DataPath(stopFile))
 	if os.IsNotExist(err) {
 		return l.led && l.slotsWith("state") != nil && l.agesWithTables(), nil
 	} else if err != nil {
@@ -104,8 +106,8 @@ func (l *ownLog) isWhole() (bool, error) {
 		return false, err
 	}
 	// A note that came back after a loss of power would vouch for a snapshot of the log from this stop.
-	if err := os.Remove(l.dataPath(stopFile)); err != nil {
+	if err := os.Remove(l.DataPath(stopFile)); err != nil {
 		return false, err
 	}
-	return bytes.Equal(left, now), syncDir(l.opts.DataDir)
+	return bytes.Equal(left, now), pgnode.SyncDir(l.Opts.DataDir)
 }

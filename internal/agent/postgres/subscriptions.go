@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // An apply worker confirms a commit to its publisher once this server has flushed it, and is
@@ -64,8 +66,8 @@ func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger
 	}
 	go func() {
 		defer w.watching.Store(false)
-		conn := localSession(admin())
-		defer conn.close()
+		conn := pgnode.LocalSession(admin())
+		defer conn.Close()
 		watching, over := context.WithCancel(context.Background())
 		defer over()
 		if shielded {
@@ -76,38 +78,32 @@ func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger
 			// It ends with the server at the latest.
 			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
 				log.Warn("cannot make the subscriptions wait for the standbys", "error", err)
-				time.Sleep(slotRetry)
+				time.Sleep(pgnode.RetryPause)
 			}
 		}
 	}()
 }
 
-// localSession does not wait for the standbys: this work matters most when they do not answer.
-func localSession(config *pgx.ConnConfig) *session {
-	config.RuntimeParams["synchronous_commit"] = "local"
-	return &session{config: config}
-}
-
-func makeSubscriptionsWait(ctx context.Context, conn *session, log *slog.Logger) error {
+func makeSubscriptionsWait(ctx context.Context, conn *pgnode.Session, log *slog.Logger) error {
 	var needed bool
-	if err := conn.row(ctx, `select exists (select from pg_subscription where `+hasty+`)`, &needed); !needed || err != nil {
+	if err := conn.Row(ctx, `select exists (select from pg_subscription where `+hasty+`)`, &needed); !needed || err != nil {
 		return err
 	}
 	ids, err := raise(ctx, conn, lockSubscriptions)
-	if hasCode(err, lockNotAvailable) { // another is being created, which can take long
+	if pgnode.HasCode(err, lockNotAvailable) { // another is being created, which can take long
 		ids, err = raise(ctx, conn, "")
 	}
 	if ids == "" || err != nil {
 		return err
 	}
-	err = conn.exec(ctx, fmt.Sprintf(restartWorkers, ids))
+	err = conn.Exec(ctx, fmt.Sprintf(restartWorkers, ids))
 	log.Info("set synchronous_commit = on for subscriptions, so that a failover loses none of their rows", "oids", ids)
 	return err
 }
 
 // raise returns the OIDs of those that it has changed, as a list for SQL.
-func raise(ctx context.Context, conn *session, first string) (ids string, err error) {
-	err = conn.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+func raise(ctx context.Context, conn *pgnode.Session, first string) (ids string, err error) {
+	err = conn.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		sql := first + `with raised as (` + raiseSubscriptions + ` returning oid) select string_agg(oid::text, ',') from raised`
 		results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
 		if err == nil {
@@ -133,5 +129,5 @@ func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
 	if !standby {
 		s.resumeHush(instance)
 	}
-	k.watch.start(s.Admin, s.opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() }, false)
+	k.watch.start(s.Admin, s.Opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() }, false)
 }

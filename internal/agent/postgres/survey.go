@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -51,12 +52,12 @@ type ownLog struct {
 
 // readOwnLog takes the history from the files unless it is given one, and only then believes the control file's positions.
 func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownLog, error) {
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return nil, err
 	}
-	l := &ownLog{Server: s, history: history, segmentSize: cluster.LSN(control.number("Bytes per WAL segment")), system: control["Database system identifier"]}
-	l.pageSize = int64(control.number("Database block size"))
+	l := &ownLog{Server: s, history: history, segmentSize: cluster.LSN(control.Number("Bytes per WAL segment")), system: control["Database system identifier"]}
+	l.pageSize = int64(control.Number("Database block size"))
 	l.led = slices.Contains([]string{"in production", "shutting down"}, control["Database cluster state"])
 	if _, corrupt := control["WARNING"]; corrupt || l.segmentSize == 0 || l.pageSize == 0 {
 		return nil, errors.New("the control file is damaged")
@@ -71,7 +72,7 @@ func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownL
 		return nil, err
 	}
 	_, nextXID, _ := strings.Cut(control["Latest checkpoint's NextXID"], ":")
-	l.written = checkpoint{cluster.Position{Epoch: control.number("Latest checkpoint's TimeLineID"), LSN: at}, redo, uint32(number([]byte(nextXID)))}
+	l.written = checkpoint{cluster.Position{Epoch: control.Number("Latest checkpoint's TimeLineID"), LSN: at}, redo, uint32(number([]byte(nextXID)))}
 	l.reaches = max(at+1, end)
 	l.history = cluster.History{{Epoch: 1}}
 	timelines, err := s.historyFiles()
@@ -85,7 +86,7 @@ func (s *Server) readOwnLog(ctx context.Context, history cluster.History) (*ownL
 func (l *ownLog) segment(at cluster.LSN) (path string, written bool) {
 	name := l.segmentName(l.history, at, archiving{segmentSize: uint64(l.segmentSize)})
 	_, written = l.readHeader(timelineOf(name), uint64(at-at%l.segmentSize), uint64(l.segmentSize))
-	return l.dataPath("pg_wal", name), written
+	return l.DataPath("pg_wal", name), written
 }
 
 // endsBefore reports whether no segment from that one on has been written to.
@@ -116,7 +117,7 @@ var logEnd = regexp.MustCompile(`error in WAL record at|could not find a valid r
 // dump shows visit the records between two places, as pg_waldump prints them, until they run out or it returns false.
 func (l *ownLog) dump(ctx context.Context, from, to cluster.LSN, visit func(line []byte) bool, options ...string) error {
 	// The tool reads one timeline, so it is shown links that have the names of one.
-	links := l.serverPath("survey")
+	links := l.ServerPath("survey")
 	if err := errors.Join(os.RemoveAll(links), l.makeDir(links)); err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (l *ownLog) dump(ctx context.Context, from, to cluster.LSN, visit func(line
 	running, enough := context.WithCancel(ctx)
 	defer enough()
 	var complaint bytes.Buffer
-	cmd := l.tools.command(running, "pg_waldump", append(options, "-p", links, "-t", "1", "-s", from.String(), "-e", end.String())...)
+	cmd := l.Tools.Command(running, "pg_waldump", append(options, "-p", links, "-t", "1", "-s", from.String(), "-e", end.String())...)
 	cmd.Stderr = &complaint
 	output, err := cmd.StdoutPipe()
 	if err := cmp.Or(err, cmd.Start()); err != nil {
@@ -157,7 +158,7 @@ func (l *ownLog) dump(ctx context.Context, from, to cluster.LSN, visit func(line
 		_ = cmd.Wait() // it has been killed
 		return cmp.Or(ctx.Err(), err)
 	}
-	if err := cmd.Wait(); err != nil && (!refused(err) || !logEnd.Match(complaint.Bytes())) {
+	if err := cmd.Wait(); err != nil && (!pgnode.Refused(err) || !logEnd.Match(complaint.Bytes())) {
 		return fmt.Errorf("pg_waldump: %w: %s", err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	return ctx.Err()
@@ -329,7 +330,7 @@ func (s *Server) survey(ctx context.Context, p *progress, history cluster.Histor
 
 // Diverged implements engine.Surveyor.
 func (s *Server) Diverged(ctx context.Context, system string, history cluster.History) bool {
-	if s.process.Stop(ctx) != nil { // waits out what Stop has killed
+	if s.Process.Stop(ctx) != nil { // waits out what Stop has killed
 		return false
 	}
 	l, err := s.readOwnLog(ctx, nil)

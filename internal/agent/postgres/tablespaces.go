@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A tablespace is on a disk of its own, which can come back old or empty under a data directory that is sound.
@@ -36,14 +38,14 @@ type stamper struct {
 
 // tablespaces lists the directories that have this database's files, through their links.
 func (s *Server) tablespaces(pattern string) []string {
-	dirs, _ := filepath.Glob(s.dataPath("pg_tblspc", pattern, fmt.Sprintf("PG_%d_*", s.tools.version))) // fails only on a bad pattern
+	dirs, _ := filepath.Glob(s.DataPath("pg_tblspc", pattern, fmt.Sprintf("PG_%d_*", s.Tools.Version))) // fails only on a bad pattern
 	return dirs
 }
 
-func (s *Server) stampPath(dir string) string { return filepath.Join(dir, stampPrefix+s.opts.Name) }
+func (s *Server) stampPath(dir string) string { return filepath.Join(dir, stampPrefix+s.Opts.Name) }
 
 // stampsPath has the seconds of each stamp, by its tablespace's OID.
-func (s *Server) stampsPath() string { return s.serverPath("tablespaces") }
+func (s *Server) stampsPath() string { return s.ServerPath("tablespaces") }
 
 func (s *Server) readStamps() map[string]int64 {
 	stamps := map[string]int64{}
@@ -66,8 +68,8 @@ func (s *Server) tendStamps() time.Duration {
 	if k.working.Load() {
 		return time.Since(k.at)
 	}
-	changed := [2]time.Time{changedAt(s.dataPath(controlFile)), changedAt(s.dataPath("pg_tblspc"))}
-	due := changed[1] != k.changed[1] || time.Since(k.at) > choreInterval || changed != k.changed && time.Since(k.at) > stampInterval
+	changed := [2]time.Time{changedAt(s.DataPath(controlFile)), changedAt(s.DataPath("pg_tblspc"))}
+	due := changed[1] != k.changed[1] || time.Since(k.at) > pgnode.ChoreInterval || changed != k.changed && time.Since(k.at) > stampInterval
 	if !due || !k.busy.TryLock() {
 		return 0
 	}
@@ -76,16 +78,16 @@ func (s *Server) tendStamps() time.Duration {
 	go func() {
 		defer k.busy.Unlock()
 		defer k.working.Store(false)
-		s.process.AwaitLogDisk()
+		s.Process.AwaitLogDisk()
 		if err := s.stampAlone(); err != nil {
-			s.opts.Log.Warn("cannot stamp the disks", "error", err)
+			s.Opts.Log.Warn("cannot stamp the disks", "error", err)
 		}
 	}()
 	return 0
 }
 
 func (s *Server) stamp() (err error) {
-	if s.Instance() == "" || exists(s.unfinishedPath()) {
+	if s.Instance() == "" || pgnode.Exists(s.unfinishedPath()) {
 		return nil
 	}
 	old, redo := s.readStamps(), s.readRedo()
@@ -95,12 +97,12 @@ func (s *Server) stamp() (err error) {
 	if err := s.setStamp(s.LogDir(), at); err != nil {
 		return err
 	}
-	err = s.setStamp(s.opts.DataDir, at)
+	err = s.setStamp(s.Opts.DataDir, at)
 	for _, dir := range s.tablespaces("*") {
 		failure := s.setStamp(dir, at)
 		if err = errors.Join(err, failure); failure == nil {
 			oid := filepath.Base(filepath.Dir(dir))
-			stamps[oid], err = at, errors.Join(err, removeIfExists(s.restampNote(oid)))
+			stamps[oid], err = at, errors.Join(err, pgnode.RemoveIfExists(s.restampNote(oid)))
 		}
 	}
 	if len(stamps) > 0 {
@@ -112,7 +114,7 @@ func (s *Server) stamp() (err error) {
 		return err
 	}
 	text, _ := json.Marshal(stamps) // it has only numbers
-	return errors.Join(err, s.tools.write(s.stampsPath(), text))
+	return errors.Join(err, s.Tools.Write(s.stampsPath(), text))
 }
 
 // makeStamp does not bring back a tablespace that is being dropped.
@@ -121,10 +123,10 @@ func (s *Server) makeStamp(dir string) error {
 	if errors.Is(err, os.ErrExist) {
 		return nil
 	}
-	return errors.Join(err, s.tools.own(s.stampPath(dir)), os.Chmod(s.stampPath(dir), s.tools.dirMode()), syncDir(dir))
+	return errors.Join(err, s.Tools.Own(s.stampPath(dir)), os.Chmod(s.stampPath(dir), s.Tools.DirMode()), pgnode.SyncDir(dir))
 }
 
-func (s *Server) hasLink(oid string) bool { return isThere(s.dataPath("pg_tblspc", oid)) }
+func (s *Server) hasLink(oid string) bool { return isThere(s.DataPath("pg_tblspc", oid)) }
 
 // checkStamps is for a server that has stopped.
 func (s *Server) checkStamps(ctx context.Context) error {
@@ -142,13 +144,13 @@ func (s *Server) checkStamps(ctx context.Context) error {
 }
 
 func (s *Server) errOldTablespace(oid string) error {
-	return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", errBadData, s.dataPath("pg_tblspc", oid))
+	return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", pgnode.ErrBadData, s.DataPath("pg_tblspc", oid))
 }
 
 // isOlder reports whether a tablespace lacks the stamp of that time. A DROP TABLESPACE that is
 // refused for the files in it may have removed the stamp first, and has then set the directory's own time.
 func (s *Server) isOlder(dir string, want int64) bool {
-	if exists(s.stampPath(dir)) {
+	if pgnode.Exists(s.stampPath(dir)) {
 		return changedAt(s.stampPath(dir)).Unix() < want
 	}
 	entries, _ := os.ReadDir(dir)
@@ -158,18 +160,18 @@ func (s *Server) isOlder(dir string, want int64) bool {
 // claimTablespace comes before a rebuild changes anything in dir, which is the source's name for a
 // tablespace's directory. If the link to it is new, whatever lies there may be somebody else's.
 func (m *mender) claimTablespace(ctx context.Context, conn *pgx.Conn, dir string, linked bool) error {
-	path := m.dataPath(dir)
+	path := m.DataPath(dir)
 	place, _ := filepath.EvalSymlinks(path) // only for the message
-	if entries, _ := os.ReadDir(path); !linked && len(entries) > 0 && !exists(m.stampPath(path)) {
+	if entries, _ := os.ReadDir(path); !linked && len(entries) > 0 && !pgnode.Exists(m.stampPath(path)) {
 		return errors.Join(fmt.Errorf("%s has files that are not known to be this node's; empty it", place), os.Remove(filepath.Dir(path)))
 	}
 	probe := filepath.Join(dir, stampPrefix+rand.Text())
-	if err := errors.Join(m.makeDir(path), os.Mkdir(m.dataPath(probe), 0o700)); err != nil {
+	if err := errors.Join(m.makeDir(path), os.Mkdir(m.DataPath(probe), 0o700)); err != nil {
 		return err
 	}
 	var shared bool
 	err := conn.QueryRow(ctx, "select (pg_stat_file($1, true)).size is not null", probe).Scan(&shared)
-	if err := errors.Join(err, os.Remove(m.dataPath(probe))); err != nil {
+	if err := errors.Join(err, os.Remove(m.DataPath(probe))); err != nil {
 		return err
 	}
 	if shared {

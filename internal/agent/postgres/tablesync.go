@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/wait"
 )
 
@@ -85,7 +87,7 @@ func MendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, ru
 			logged = err.Error()
 			log.Warn("cannot mend subscriptions' tables that may have lost their slot", "error", err)
 		}
-		if wait.Sleep(patience, slotRetry) != nil {
+		if wait.Sleep(patience, pgnode.RetryPause) != nil {
 			return
 		}
 	}
@@ -94,10 +96,10 @@ func MendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, ru
 // watchTables mends those whose workers keep failing, whatever has cost them their slot, until ctx ends.
 // With disable_on_error there is only one failure, so it also looks as soon as a subscription is enabled.
 func watchTables(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, enabled <-chan struct{}) {
-	conn := session{config: config}
-	defer conn.close()
+	conn := pgnode.Session{Config: config}
+	defer conn.Close()
 	var last map[string]int
-	for pause, due := slotRetry, false; ; due = false {
+	for pause, due := pgnode.RetryPause, false; ; due = false {
 		select {
 		case <-ctx.Done():
 			return
@@ -106,13 +108,13 @@ func watchTables(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, 
 		case <-time.After(pause):
 		}
 		var workers map[string]int
-		_ = conn.row(ctx, syncWorkersQuery, &workers) // the watch beside this one reports it
+		_ = conn.Row(ctx, syncWorkersQuery, &workers) // the watch beside this one reports it
 		for origin, pid := range workers {
 			before, seen := last[origin]
 			due = due || seen && (pid == 0 || pid != before)
 		}
 		if last = workers; !due || workers == nil {
-			pause = slotRetry
+			pause = pgnode.RetryPause
 			continue
 		}
 		began := time.Now()
@@ -125,11 +127,11 @@ func watchTables(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, 
 
 func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) error {
 	var databases map[string][]uint32
-	err := once(ctx, config, syncingQuery, &databases)
+	err := pgnode.Once(ctx, config, syncingQuery, &databases)
 	for database, subscriptions := range databases {
-		locker := session{config: config.Copy()}
-		locker.config.Database = database
-		err = errors.Join(err, locker.use(ctx, func(uncut context.Context, conn *pgx.Conn) error {
+		locker := pgnode.Session{Config: config.Copy()}
+		locker.Config.Database = database
+		err = errors.Join(err, locker.Use(ctx, func(uncut context.Context, conn *pgx.Conn) error {
 			var origins []string
 			err := conn.QueryRow(uncut, originsQuery, subscriptions).Scan(&origins)
 			for _, origin := range origins {
@@ -149,7 +151,7 @@ func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) er
 			}
 			return err
 		}))
-		locker.close()
+		locker.Close()
 	}
 	return err
 }
@@ -160,19 +162,19 @@ func (t copiedTable) mend(ctx context.Context, config *pgx.ConnConfig, conn *pgx
 	defer cancel()
 	var found, copied, published, partial bool
 	err = visitPublisher(visit, config, t.Subscription, func(p *publisher) (err error) {
-		if found, err = p.any(visit, findSlot+literal(t.Slot)); found || err != nil {
+		if found, err = p.any(visit, findSlot+pgconf.Literal(t.Slot)); found || err != nil {
 			return err
 		}
-		trial := literal(t.Slot + "_trial")
-		if _, err = p.any(visit, fmt.Sprintf(copyTrial, literal(t.Source), trial)); err != nil {
+		trial := pgconf.Literal(t.Slot + "_trial")
+		if _, err = p.any(visit, fmt.Sprintf(copyTrial, pgconf.Literal(t.Source), trial)); err != nil {
 			return err
 		}
-		if copied, err = p.any(visit, fmt.Sprintf(copySlot, trial, literal(t.Whole), literal(t.Slot))); copied || err != nil {
+		if copied, err = p.any(visit, fmt.Sprintf(copySlot, trial, pgconf.Literal(t.Whole), pgconf.Literal(t.Slot))); copied || err != nil {
 			return err
 		}
-		publications := fmt.Sprintf(findTable, literal(t.Publications), literal(t.Schema), literal(t.Name))
+		publications := fmt.Sprintf(findTable, pgconf.Literal(t.Publications), pgconf.Literal(t.Schema), pgconf.Literal(t.Name))
 		if published, err = p.any(visit, publications); err == nil {
-			partial, err = p.any(visit, publications+fmt.Sprintf(isPartial, literal(t.Columns)))
+			partial, err = p.any(visit, publications+fmt.Sprintf(isPartial, pgconf.Literal(t.Columns)))
 		}
 		return err
 	})

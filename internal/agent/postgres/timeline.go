@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -25,12 +26,12 @@ const format1Reason = "\tpromotion\n"
 const segmentNameLength = 24
 
 func (s *Server) historyPath(timeline uint64) string {
-	return s.dataPath("pg_wal", fmt.Sprintf("%08X.history", timeline))
+	return s.DataPath("pg_wal", fmt.Sprintf("%08X.history", timeline))
 }
 
 // segmentPath names the file that has that place in the timeline's log.
 func (s *Server) segmentPath(timeline uint64, at cluster.LSN, segmentSize uint64) string {
-	return s.dataPath("pg_wal", segmentName(timeline, uint64(at), segmentSize))
+	return s.DataPath("pg_wal", segmentName(timeline, uint64(at), segmentSize))
 }
 
 func segmentName(timeline, at, segmentSize uint64) string {
@@ -38,7 +39,7 @@ func segmentName(timeline, at, segmentSize uint64) string {
 }
 
 func (s *Server) walFiles() ([]string, error) {
-	dir, err := os.Open(s.dataPath("pg_wal"))
+	dir, err := os.Open(s.DataPath("pg_wal"))
 	if err != nil {
 		return nil, err
 	}
@@ -85,14 +86,14 @@ func (s *Server) isNamesake(timeline uint64, history cluster.History) bool {
 // downwards, so that a running standby never takes a lesser one for the newest.
 func (s *Server) writeHistories(history cluster.History, last uint64) error {
 	for timeline := last; timeline > 1; timeline-- {
-		if exists(s.historyPath(timeline)) {
+		if pgnode.Exists(s.historyPath(timeline)) {
 			continue
 		}
 		text := []byte(placeholder)
 		if i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timeline }); i > 0 {
 			text = s.historyText(history, i)
 		}
-		if err := s.tools.write(s.historyPath(timeline), text); err != nil {
+		if err := s.Tools.Write(s.historyPath(timeline), text); err != nil {
 			return err
 		}
 	}
@@ -113,18 +114,10 @@ func (s *Server) historyText(history cluster.History, i int) []byte {
 	text, _, _ := bytes.Cut(known, start(i))
 	for j := range i {
 		if !bytes.Contains(text, start(j)) {
-			text = fmt.Appendf(text, "%s%s\tno recovery target specified\n", start(j), s.tools.spell(history[j+1].Start))
+			text = fmt.Appendf(text, "%s%s\tno recovery target specified\n", start(j), s.Tools.Spell(history[j+1].Start))
 		}
 	}
 	return text[1:]
-}
-
-// spell writes a position as the server does.
-func (t tools) spell(at cluster.LSN) string {
-	if t.version >= 19 {
-		return fmt.Sprintf("%X/%08X", uint32(at>>32), uint32(at))
-	}
-	return at.String()
 }
 
 // dropUnreachedTimelines removes the history files of epochs that a stopped
@@ -135,16 +128,16 @@ func (s *Server) dropUnreachedTimelines(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	control, err := s.controlData(ctx)
+	control, err := s.ControlData(ctx)
 	if err != nil {
 		return err
 	}
-	certain := max(control.number("Latest checkpoint's TimeLineID"), control.number("Min recovery ending loc's timeline"))
+	certain := max(control.Number("Latest checkpoint's TimeLineID"), control.Number("Min recovery ending loc's timeline"))
 	for _, timeline := range slices.Backward(timelines) {
 		if timeline <= certain {
 			break
 		}
-		if reached, err := s.reaches(ctx, timeline, control.number("Bytes per WAL segment")); reached || err != nil {
+		if reached, err := s.reaches(ctx, timeline, control.Number("Bytes per WAL segment")); reached || err != nil {
 			return err
 		}
 		if err := os.Remove(s.historyPath(timeline)); err != nil {
@@ -167,10 +160,10 @@ func (s *Server) reaches(ctx context.Context, timeline, segmentSize uint64) (boo
 	}
 	// Unless it is given a segment, pg_waldump takes their size from any one, and fails if that is empty.
 	args := []string{"-s", fork.String(), "-n", "1", s.segmentPath(timeline, fork, segmentSize)}
-	if next := s.segmentPath(timeline, fork+cluster.LSN(segmentSize), segmentSize); exists(next) {
+	if next := s.segmentPath(timeline, fork+cluster.LSN(segmentSize), segmentSize); pgnode.Exists(next) {
 		args = append(args, next) // the record may end there
 	}
-	output, err := engine.Output(s.tools.command(ctx, "pg_waldump", args...))
+	output, err := engine.Output(s.Tools.Command(ctx, "pg_waldump", args...))
 	if bytes.Contains(output, []byte("could not find a valid record")) {
 		return false, nil
 	}
@@ -186,7 +179,7 @@ func (s *Server) oldestKept() cluster.LSN {
 	}
 	oldest := slices.MinFunc(names, func(a, b string) int { return strings.Compare(a[8:], b[8:]) })
 	var high, low uint64
-	info, err := os.Stat(s.dataPath("pg_wal", oldest))
+	info, err := os.Stat(s.DataPath("pg_wal", oldest))
 	if _, scanErr := fmt.Sscanf(oldest[8:], "%08X%08X", &high, &low); err != nil || scanErr != nil {
 		return 0
 	}

@@ -58,7 +58,7 @@ func (s *Server) capTornRecord(end cluster.Position, segmentSize uint64) (bool, 
 			binary.NativeEndian.PutUint32(header[remainderOffset:], 0)
 			segment := make([]byte, segmentSize)
 			copy(segment, header[:])
-			return true, s.tools.write(s.segmentPath(end.Epoch, cluster.LSN(start), segmentSize), segment)
+			return true, s.Tools.Write(s.segmentPath(end.Epoch, cluster.LSN(start), segmentSize), segment)
 		}
 	}
 	return false, nil

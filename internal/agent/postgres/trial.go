@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -43,25 +44,25 @@ var trialArgs = []string{"-c", "archive_mode=off", "-c", "max_logical_replicatio
 
 // GiveOrder leaves it for the agent of those directories, which may be running.
 func GiveOrder(opts engine.Options, order Order) error {
-	tools, err := findTools(opts)
+	tools, err := pgnode.FindTools(opts)
 	if err != nil {
 		return err
 	}
-	s := &Server{opts: opts, tools: tools}
+	s := &Server{Node: &pgnode.Node{Opts: opts, Tools: tools}}
 	if s.born() == 0 {
 		return fmt.Errorf("%s holds no database; put it there first, or set agent.data_dir", opts.DataDir)
 	}
-	if s.isOwn() && !exists(s.dataPath(restoringFile)) && s.serverInData() != 0 {
+	if s.isOwn() && !pgnode.Exists(s.DataPath(restoringFile)) && s.serverInData() != 0 {
 		return fmt.Errorf("a server runs on %s, and its cluster has yet to open; stop it and its agent first", opts.DataDir)
 	}
-	return tools.write(s.dataPath(orderFile), s.orderText(order))
+	return tools.Write(s.DataPath(orderFile), s.orderText(order))
 }
 
 // born tells the database's files from any copy of them, and is zero if there are none. It outlasts a change of their owner,
 // which some volumes have at each mount, if the file system keeps times of birth.
 func (s *Server) born() int64 {
 	var stat unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, s.dataPath("PG_VERSION"), 0, unix.STATX_BTIME|unix.STATX_CTIME, &stat)
+	_ = unix.Statx(unix.AT_FDCWD, s.DataPath("PG_VERSION"), 0, unix.STATX_BTIME|unix.STATX_CTIME, &stat)
 	at := cmp.Or(stat.Btime, stat.Ctime)
 	return time.Unix(at.Sec, int64(at.Nsec)).UnixNano()
 }
@@ -70,7 +71,7 @@ func (s *Server) orderText(order Order) []byte { return fmt.Appendf(nil, "%s %d\
 
 // order is empty if there is none.
 func (s *Server) order() Order {
-	text, _ := os.ReadFile(s.dataPath(orderFile))
+	text, _ := os.ReadFile(s.DataPath(orderFile))
 	for _, order := range []Order{Trial, Replace} {
 		if bytes.Equal(text, s.orderText(order)) {
 			return order
@@ -79,15 +80,17 @@ func (s *Server) order() Order {
 	return ""
 }
 
-func (s *Server) mayAdopt() bool { return s.opts.Adopt || s.order() != "" }
+func (s *Server) mayAdopt() bool { return s.Opts.Adopt || s.order() != "" }
 
-func (s *Server) isTrial() bool { return exists(s.dataPath(trialFile)) || s.opts.LastRecord().Trial }
+func (s *Server) isTrial() bool {
+	return pgnode.Exists(s.DataPath(trialFile)) || s.Opts.LastRecord().Trial
+}
 
 // ownedPath says which files this agent has run or adopted.
-func (s *Server) ownedPath() string { return s.serverPath("owned") }
+func (s *Server) ownedPath() string { return s.ServerPath("owned") }
 
 func (s *Server) noteOwned() error {
-	return s.tools.writeQuickly(s.ownedPath(), strconv.FormatInt(s.born(), 10))
+	return s.Tools.WriteQuickly(s.ownedPath(), strconv.FormatInt(s.born(), 10))
 }
 
 // isOwn is false for a data directory that has been brought here.
@@ -109,7 +112,7 @@ func (s *Server) checkOrder(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(fmt.Errorf("%s is a copy of another cluster's database, and would spoil that one's restores by writing to its archive; "+
-		"run 'holdfast adopt --trial' on this host to open it with no archive, or 'holdfast adopt --replace' if that cluster is gone for good", s.opts.DataDir),
+		"run 'holdfast adopt --trial' on this host to open it with no archive, or 'holdfast adopt --replace' if that cluster is gone for good", s.Opts.DataDir),
 		os.RemoveAll(a.dir))
 }
 
@@ -117,24 +120,24 @@ func (s *Server) checkOrder(ctx context.Context) error {
 func (s *Server) settleHeritage(ctx context.Context, isCopy bool) (err error) {
 	switch order := s.order(); {
 	case order == Replace:
-		err = errors.Join(removeIfExists(s.dataPath(trialFile)), syncDir(s.opts.DataDir))
+		err = errors.Join(pgnode.RemoveIfExists(s.DataPath(trialFile)), pgnode.SyncDir(s.Opts.DataDir))
 	case order == Trial:
 		err = s.beginTrial()
 	case isCopy:
 		if err := s.checkOrder(ctx); err != nil {
 			return err
 		}
-		s.opts.Log.Warn("the database is a copy of another cluster's, so it opens as a trial; " + cluster.TrialLimits)
+		s.Opts.Log.Warn("the database is a copy of another cluster's, so it opens as a trial; " + cluster.TrialLimits)
 		err = s.beginTrial()
 	}
 	return err
 }
 
 func (s *Server) beginTrial() error {
-	if err := s.tools.write(s.dataPath(trialFile), nil); err != nil {
+	if err := s.Tools.Write(s.DataPath(trialFile), nil); err != nil {
 		return err
 	}
-	return errors.Join(s.withdrawOffers(), removeIfExists(s.dataPath(archiversFile), s.dataPath(holeFile)))
+	return errors.Join(s.withdrawOffers(), pgnode.RemoveIfExists(s.DataPath(archiversFile), s.DataPath(holeFile)))
 }
 
 // withdrawOffers keeps the recovery's timeline out of an archive that is turned on later.
@@ -148,12 +151,12 @@ func (s *Server) withdrawOffers() (err error) {
 
 // inspectHeritage is for a stopped database that needs no adoption, such as a snapshot of a node's, or a survivor's own.
 func (s *Server) inspectHeritage(ctx context.Context) (err error) {
-	brought, record := !s.isOwn(), s.opts.LastRecord()
+	brought, record := !s.isOwn(), s.Opts.LastRecord()
 	if !brought && s.order() == "" {
 		return nil
 	}
 	if record.Epoch == 0 {
-		if record, err = s.opts.Record(ctx); err != nil {
+		if record, err = s.Opts.Record(ctx); err != nil {
 			return err
 		}
 	}
@@ -164,7 +167,7 @@ func (s *Server) inspectHeritage(ctx context.Context) (err error) {
 		return err
 	}
 	if brought {
-		if err := s.tools.write(s.uncheckedPath(), nil); err != nil {
+		if err := s.Tools.Write(s.uncheckedPath(), nil); err != nil {
 			return err
 		}
 	}
@@ -176,20 +179,20 @@ func (s *Server) inspectHeritage(ctx context.Context) (err error) {
 
 // followHeritage uses up the order once the cluster has opened, and takes the record's word from then on.
 func (s *Server) followHeritage() error {
-	record := s.opts.LastRecord()
+	record := s.Opts.LastRecord()
 	switch {
 	case record.Epoch == 0:
 		return nil
-	case record.Trial == exists(s.dataPath(trialFile)):
-		return removeIfExists(s.dataPath(orderFile), s.uncheckedPath())
+	case record.Trial == pgnode.Exists(s.DataPath(trialFile)):
+		return pgnode.RemoveIfExists(s.DataPath(orderFile), s.uncheckedPath())
 	case record.Trial:
-		return s.tools.write(s.dataPath(trialFile), nil)
+		return s.Tools.Write(s.DataPath(trialFile), nil)
 	}
-	return os.Remove(s.dataPath(trialFile))
+	return os.Remove(s.DataPath(trialFile))
 }
 
 // RunsAsTrial reports whether the server was last started with neither archive nor subscriptions.
 func (s *Server) RunsAsTrial() bool {
-	line, _ := os.ReadFile(s.dataPath(lastStartFile))
+	line, _ := os.ReadFile(s.DataPath(lastStartFile))
 	return strings.Contains(string(line), strings.Join(trialArgs, `" "`))
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/wait"
 )
 
@@ -118,11 +120,11 @@ func (sub subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, las
 	t := &turnstile{}
 	var logins sync.WaitGroup
 	for _, r := range []*request{&t.share, &t.bar} {
-		logins.Go(func() { r.conn, r.err = connect(ctx, config) })
+		logins.Go(func() { r.conn, r.err = pgnode.Connect(ctx, config) })
 	}
 	logins.Wait()
 	if err = errors.Join(t.share.err, t.bar.err); err == nil {
-		t.share.send(ctx, fmt.Sprintf(shareSubscription, literal(sub.Name)))
+		t.share.send(ctx, fmt.Sprintf(shareSubscription, pgconf.Literal(sub.Name)))
 		err = t.bar.awaitQueued(ctx, &t.share)
 	}
 	if err == nil {
@@ -177,7 +179,7 @@ func (t *turnstile) open(ctx context.Context, last bool, shield *shield) {
 		if _, err := t.share.any(ctx, noteCaughtUp, &t.bar); err != nil {
 			_, _ = t.share.conn.Exec(ctx, "rollback to note")
 		}
-		_, _ = t.share.conn.Exec(ctx, emptyCommit+"; commit")
+		_, _ = t.share.conn.Exec(ctx, pgnode.EmptyCommit+"; commit")
 	}
 	// The request would otherwise wait for every worker that has the lock, and all others would wait behind it.
 	if !isDone(t.bar.done) {

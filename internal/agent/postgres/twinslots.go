@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/logicalslot"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A standby's own logical slot outlasts a failover, since its consumer has read only that node's log. But if the primary has a slot of
@@ -22,21 +23,21 @@ const ownLogicalSlots = `select array(select slot_name::text from pg_replication
 
 // markTwinSlots asks the primary only if this standby has a logical slot of its own.
 func (s *Server) markTwinSlots(ctx context.Context) error {
-	leader := s.opts.Leader()
-	if _, follows := s.epochs(); leader == nil || follows == 0 || follows != leader.Upstream.Epoch || s.slotsWith("state") == nil {
+	leader := s.Opts.Leader()
+	if _, follows := s.Epochs(); leader == nil || follows == 0 || follows != leader.Upstream.Epoch || s.slotsWith("state") == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, choreInterval)
+	ctx, cancel := context.WithTimeout(ctx, pgnode.ChoreInterval)
 	defer cancel()
 	var own, theirs []string
-	if err := errors.Join(s.dropTwinSlots(ctx, leader.Upstream.Name), once(ctx, s.admin, ownLogicalSlots, &own)); err != nil || len(own) == 0 {
+	if err := errors.Join(s.dropTwinSlots(ctx, leader.Upstream.Name), pgnode.Once(ctx, s.Login, ownLogicalSlots, &own)); err != nil || len(own) == 0 {
 		return err
 	}
-	config, err := s.connConfig(leader.Upstream.SQLAddr)
+	config, err := s.ConnConfig(leader.Upstream.SQLAddr)
 	if err != nil {
 		return err
 	}
-	if err := once(ctx, config, ownLogicalSlots, &theirs); err != nil {
+	if err := pgnode.Once(ctx, config, ownLogicalSlots, &theirs); err != nil {
 		return err
 	}
 	mark := twinMark + leader.Upstream.Name
@@ -44,7 +45,7 @@ func (s *Server) markTwinSlots(ctx context.Context) error {
 		if slices.Contains(theirs, slot) {
 			err = errors.Join(err, s.addMarks(mark, []string{slot}))
 		} else {
-			err = errors.Join(err, removeIfExists(s.markPath(slot, mark)))
+			err = errors.Join(err, pgnode.RemoveIfExists(s.markPath(slot, mark)))
 		}
 	}
 	return err
@@ -52,15 +53,15 @@ func (s *Server) markTwinSlots(ctx context.Context) error {
 
 // dropTwinSlots drops those whose twin is on another node than that primary.
 func (s *Server) dropTwinSlots(ctx context.Context, primary string) error {
-	outlived := slices.DeleteFunc(s.slotsWith(twinMark+"*"), func(slot string) bool { return exists(s.markPath(slot, twinMark+primary)) })
+	outlived := slices.DeleteFunc(s.slotsWith(twinMark+"*"), func(slot string) bool { return pgnode.Exists(s.markPath(slot, twinMark+primary)) })
 	if len(outlived) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, slotRetry)
+	ctx, cancel := context.WithTimeout(ctx, pgnode.RetryPause)
 	defer cancel()
-	own := session{config: s.admin, rescue: s.rescue}
-	defer own.close()
-	return own.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return logicalslot.Drop(ctx, conn, s.opts.Log, outlived)
+	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer own.Close()
+	return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return logicalslot.Drop(ctx, conn, s.Opts.Log, outlived)
 	})
 }

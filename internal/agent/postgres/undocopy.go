@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/agent/postgres/pgconf"
 )
 
 // A table that has lost its slot, and whose subscription may have passed over changes since, needs another copy. PostgreSQL makes one
@@ -44,7 +46,7 @@ create or replace function pg_temp.erase(xid[]) returns bool security definer la
 
 // undoCopy works in the transaction that has locked the table's state.
 func (t copiedTable) undoCopy(ctx context.Context, conn *pgx.Conn) error {
-	if _, err := conn.Exec(ctx, fmt.Sprintf(createEraser, t.Table, literal(fmt.Sprintf(eraseRows, t.Table)), t.Owner)+";"+createLogReader); err != nil {
+	if _, err := conn.Exec(ctx, fmt.Sprintf(createEraser, t.Table, pgconf.Literal(fmt.Sprintf(eraseRows, t.Table)), t.Owner)+";"+createLogReader); err != nil {
 		return err
 	}
 	var fires, hasKey, othersRemain bool

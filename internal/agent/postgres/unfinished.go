@@ -13,20 +13,22 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A tool that has failed or was killed can leave a data directory on which PostgreSQL starts, and which lacks tables or mixes two states.
 // So one that is brought to a new cluster must agree with each account that it has of itself: its control file, its manifest and its catalog.
 
 func (s *Server) errUnfinished(why string, args ...any) error {
-	return fmt.Errorf("%s is unfinished: %s", s.opts.DataDir, fmt.Sprintf(why, args...))
+	return fmt.Errorf("%s is unfinished: %s", s.Opts.DataDir, fmt.Sprintf(why, args...))
 }
 
 // checkFinished changes nothing, and comes before any server has run on the directory.
-func (s *Server) checkFinished(ctx context.Context) (controlData, error) {
+func (s *Server) checkFinished(ctx context.Context) (pgnode.ControlData, error) {
 	// pg_basebackup and pgBackRest write the control file last, and pg_upgrade takes it from a directory whose files it has linked or moved.
-	control, err := s.controlData(ctx)
-	if errors.Is(err, errBadData) {
+	control, err := s.ControlData(ctx)
+	if errors.Is(err, pgnode.ErrBadData) {
 		return nil, s.errUnfinished("its control file cannot be read, so restore or copy it again (%v)", err)
 	} else if err != nil {
 		return nil, err
@@ -38,18 +40,18 @@ var backupStart = regexp.MustCompile(`^START WAL LOCATION: (\S+)`)
 
 // checkManifest compares a backup with the list of files that it came with. The operator may have edited those at the top, and a recovery any.
 func (s *Server) checkManifest() error {
-	label, _ := os.ReadFile(s.dataPath("backup_label"))
+	label, _ := os.ReadFile(s.DataPath("backup_label"))
 	start := backupStart.FindSubmatch(label)
-	if start == nil || exists(s.dataPath(restoringFile)) {
+	if start == nil || pgnode.Exists(s.DataPath(restoringFile)) {
 		return nil
 	}
 	if strings.Contains(string(label), "\nBACKUP METHOD: pg_rewind\n") { // it has its source's pages, and as a primary would replay the wrong timeline
 		return s.errUnfinished("pg_rewind has left it to catch up as a standby; let it do that, promote it and stop it")
 	}
-	if exists(s.dataPath("backup_manifest.tmp")) {
+	if pgnode.Exists(s.DataPath("backup_manifest.tmp")) {
 		return s.errUnfinished("pg_basebackup or pg_combinebackup has not ended; run it again")
 	}
-	text, err := os.ReadFile(s.dataPath("backup_manifest"))
+	text, err := os.ReadFile(s.DataPath("backup_manifest"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -70,14 +72,14 @@ func (s *Server) checkManifest() error {
 		return nil
 	}
 	folders := []string{"base", "global", "pg_multixact", "pg_xact"}
-	if !exists(s.dataPath("tablespace_map")) { // by which the server has yet to make the links
+	if !pgnode.Exists(s.DataPath("tablespace_map")) { // by which the server has yet to make the links
 		folders = append(folders, "pg_tblspc")
 	}
 	for _, file := range manifest.Files {
 		if top, _, _ := strings.Cut(file.Path, "/"); !slices.Contains(folders, top) {
 			continue
 		}
-		if info, err := os.Stat(s.dataPath(file.Path)); err != nil || info.Size() < file.Size {
+		if info, err := os.Stat(s.DataPath(file.Path)); err != nil || info.Size() < file.Size {
 			return s.errUnfinished("%s is missing, or shorter than its backup_manifest says; restore or copy it again", file.Path)
 		}
 	}
@@ -85,30 +87,30 @@ func (s *Server) checkManifest() error {
 }
 
 // checkUpgrade goes by the logs that pg_upgrade keeps in the new directory until it has succeeded.
-func (s *Server) checkUpgrade(control controlData) error {
+func (s *Server) checkUpgrade(control pgnode.ControlData) error {
 	const logs, firstUsersOID, initdbDatabases = "pg_upgrade_output.d", 16384, 3
-	if control.number("Latest checkpoint's TimeLineID") != 1 { // it has been promoted since
+	if control.Number("Latest checkpoint's TimeLineID") != 1 { // it has been promoted since
 		return nil
 	}
-	if runs, _ := os.ReadDir(s.dataPath(logs)); len(runs) > 0 {
-		text, _ := os.ReadFile(s.dataPath(logs, runs[len(runs)-1].Name(), "log", "pg_upgrade_internal.log")) // they are named by their time
+	if runs, _ := os.ReadDir(s.DataPath(logs)); len(runs) > 0 {
+		text, _ := os.ReadFile(s.DataPath(logs, runs[len(runs)-1].Name(), "log", "pg_upgrade_internal.log")) // they are named by their time
 		if !strings.Contains(string(text), "\nUpgrade Complete") {
 			return s.errUnfinished("it has the logs of a pg_upgrade that did not complete; upgrade into a new directory, "+
-				"or if a later run has ended with \"Upgrade Complete\", delete %s", s.dataPath(logs))
+				"or if a later run has ended with \"Upgrade Complete\", delete %s", s.DataPath(logs))
 		}
 	}
-	lastStart, _ := os.ReadFile(s.dataPath(lastStartFile))
-	databases, _ := filepath.Glob(s.dataPath("base", "[0-9]*")) // fails only on a bad pattern
-	if strings.Contains(string(lastStart), `"-b"`) && control.number("Latest checkpoint's NextOID") < firstUsersOID && len(databases) == initdbDatabases && !exists(s.dataPath(formatFile)) {
+	lastStart, _ := os.ReadFile(s.DataPath(lastStartFile))
+	databases, _ := filepath.Glob(s.DataPath("base", "[0-9]*")) // fails only on a bad pattern
+	if strings.Contains(string(lastStart), `"-b"`) && control.Number("Latest checkpoint's NextOID") < firstUsersOID && len(databases) == initdbDatabases && !pgnode.Exists(s.DataPath(formatFile)) {
 		return s.errUnfinished("pg_upgrade has only checked it, and it is as empty as initdb left it; run pg_upgrade without --check")
 	}
 	return nil
 }
 
 // checkUntouched finds the work of pg_rewind, rsync and the like, which leave no other sign. A server that stops writes its control file last.
-func (s *Server) checkUntouched(control controlData) error {
+func (s *Server) checkUntouched(control pgnode.ControlData) error {
 	written := func(name string) (at time.Time) {
-		if info, err := os.Stat(s.dataPath(name)); err == nil {
+		if info, err := os.Stat(s.DataPath(name)); err == nil {
 			at = info.ModTime()
 		}
 		return at
@@ -120,7 +122,7 @@ func (s *Server) checkUntouched(control controlData) error {
 	}
 	stopped := written(controlFile)
 	for _, pattern := range []string{"base/*/*", "global/*", "pg_multixact/*/*", "pg_tblspc/*/PG_*/*/*", "pg_xact/*"} {
-		names, _ := fs.Glob(os.DirFS(s.opts.DataDir), pattern) // fails only on a bad pattern
+		names, _ := fs.Glob(os.DirFS(s.Opts.DataDir), pattern) // fails only on a bad pattern
 		for _, name := range names {
 			if written(name).After(stopped) {
 				return s.errUnfinished("%s was written after its server had stopped, as by a pg_rewind or a copy that has not ended; restore or copy it again", name)
@@ -150,7 +152,7 @@ func (s *Server) checkCatalogs(ctx context.Context) error {
 		name, _ := hex.DecodeString(encoded) // the server has encoded it
 		missing, err := s.askAloneIn(ctx, string(name), unarchivedArgs, filelessQuery)
 		if err != nil {
-			return fmt.Errorf("open the database %q in %s: %w", name, s.opts.DataDir, err)
+			return fmt.Errorf("open the database %q in %s: %w", name, s.Opts.DataDir, err)
 		}
 		if missing[0] != "" {
 			return s.errUnfinished(lacksFile, name, missing[0])
@@ -160,25 +162,25 @@ func (s *Server) checkCatalogs(ctx context.Context) error {
 }
 
 // uncheckedPath exists from when a database that has not stopped cleanly is brought here, until checkRunningCatalogs has passed it.
-func (s *Server) uncheckedPath() string { return s.serverPath("unchecked") }
+func (s *Server) uncheckedPath() string { return s.ServerPath("unchecked") }
 
 // checkRunningCatalogs is checkCatalogs for a standby that is about to be promoted. A single user's server would add to its log.
 func (s *Server) checkRunningCatalogs(ctx context.Context) error {
-	if !exists(s.uncheckedPath()) {
+	if !pgnode.Exists(s.uncheckedPath()) {
 		return nil
 	}
 	var names, missing string
 	if !s.isClosed() {
-		if err := s.ops.row(ctx, databasesQuery+" and datallowconn", &names); err != nil {
+		if err := s.ops.Row(ctx, databasesQuery+" and datallowconn", &names); err != nil {
 			return err
 		}
 	}
 	for encoded := range strings.FieldsSeq(names) {
 		name, _ := hex.DecodeString(encoded) // the server has encoded it
-		config := s.admin.Copy()
+		config := s.Login.Copy()
 		config.Database = string(name)
-		if err := once(ctx, config, filelessQuery, &missing); err != nil {
-			return fmt.Errorf("open the database %q in %s: %w", name, s.opts.DataDir, err)
+		if err := pgnode.Once(ctx, config, filelessQuery, &missing); err != nil {
+			return fmt.Errorf("open the database %q in %s: %w", name, s.Opts.DataDir, err)
 		}
 		if missing != "" {
 			return s.errUnfinished(lacksFile, name, missing)

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // checkUnlogged refuses a database that would lose something when it starts as a standby,
 // since PostgreSQL then puts each unlogged relation's init file in the place of its data.
 func (s *Server) checkUnlogged() error {
-	for _, path := range UnloggedFiles(s.opts.DataDir) {
+	for _, path := range UnloggedFiles(s.Opts.DataDir) {
 		if used, err := isUsed(path); err != nil {
 			return err
 		} else if used {
@@ -38,11 +40,13 @@ func UnloggedFiles(dataDir string) (paths []string) {
 }
 
 // IsPrimary is true of a running server that has been promoted, whether or not it has a quorum.
-func (s *Server) IsPrimary() bool { return s.Instance() != "" && !exists(s.dataPath(standbySignal)) }
+func (s *Server) IsPrimary() bool {
+	return s.Instance() != "" && !pgnode.Exists(s.DataPath(pgnode.StandbySignal))
+}
 
 // DatabasesWithUnlogged gives the OIDs of those with such a relation. A running server extends a file before it fills the page.
 func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
-	for _, path := range UnloggedFiles(s.opts.DataDir) {
+	for _, path := range UnloggedFiles(s.Opts.DataDir) {
 		if info, err := os.Stat(path); err == nil && info.Size() == 0 && !evenEmpty {
 			continue
 		}

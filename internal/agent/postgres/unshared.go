@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // A tablespace's location is in the log, so nodes that see the same directory there write over each other's files.
@@ -22,7 +24,7 @@ func sharedError(place string) error {
 // It does not if there is one already, which DROP TABLESPACE could then not remove.
 func (s *Server) barTablespaces(bar bool) error {
 	const writable = 0o200
-	dir := s.dataPath("pg_tblspc")
+	dir := s.DataPath("pg_tblspc")
 	info, err := os.Stat(dir)
 	if err != nil {
 		return nil //nolint:nilerr // there is no database
@@ -38,7 +40,7 @@ func (s *Server) barTablespaces(bar bool) error {
 }
 
 // sharedPath has the path of something in one of this node's tablespaces that has shown it to be shared.
-func (s *Server) sharedPath() string { return s.serverPath("shared-tablespace") }
+func (s *Server) sharedPath() string { return s.ServerPath("shared-tablespace") }
 
 // sharingWatch is the state of the watch on the tablespaces that Status starts.
 type sharingWatch struct {
@@ -52,11 +54,11 @@ func (s *Server) tendUnshared(instance string, standby bool) {
 	if !s.unshared.busy.TryLock() {
 		return
 	}
-	members := s.opts.Members()
+	members := s.Opts.Members()
 	go func() {
 		defer s.unshared.busy.Unlock()
-		if err := errors.Join(s.barTablespaces(!standby && s.opts.SharesFiles()), s.watchStamps(instance, standby, members)); err != nil {
-			s.opts.Log.Warn("cannot keep the tablespaces from being shared", "error", err)
+		if err := errors.Join(s.barTablespaces(!standby && s.Opts.SharesFiles()), s.watchStamps(instance, standby, members)); err != nil {
+			s.Opts.Log.Warn("cannot keep the tablespaces from being shared", "error", err)
 		}
 	}()
 }
@@ -67,7 +69,7 @@ func (s *Server) watchStamps(instance string, standby bool, members []string) er
 	for _, dir := range s.tablespaces("*") {
 		for _, name := range members {
 			path := filepath.Join(dir, stampPrefix+name)
-			if at := changedAt(path); name != s.opts.Name && !at.IsZero() {
+			if at := changedAt(path); name != s.Opts.Name && !at.IsZero() {
 				foreign[path] = at
 			}
 		}
@@ -76,8 +78,8 @@ func (s *Server) watchStamps(instance string, standby bool, members []string) er
 	k.foreign, k.instance = foreign, instance
 	for path, at := range foreign {
 		if standby && watched && !at.Equal(before[path]) {
-			defer s.opts.Exited()
-			return s.tools.write(s.sharedPath(), []byte(path))
+			defer s.Opts.Exited()
+			return s.Tools.Write(s.sharedPath(), []byte(path))
 		}
 	}
 	return nil
@@ -85,13 +87,13 @@ func (s *Server) watchStamps(instance string, standby bool, members []string) er
 
 // checkUnshared is for a server that has stopped.
 func (s *Server) checkUnshared() error {
-	if path, err := os.ReadFile(s.sharedPath()); err == nil && exists(string(path)) {
+	if path, err := os.ReadFile(s.sharedPath()); err == nil && pgnode.Exists(string(path)) {
 		place, _ := filepath.EvalSymlinks(filepath.Dir(filepath.Dir(string(path)))) // only for the message
 		// A path through the link shows that the directory has been in use.
-		if strings.HasPrefix(string(path), s.dataPath("pg_tblspc")) {
-			return fmt.Errorf("%w, and empty %s", sharedError(place), s.opts.DataDir)
+		if strings.HasPrefix(string(path), s.DataPath("pg_tblspc")) {
+			return fmt.Errorf("%w, and empty %s", sharedError(place), s.Opts.DataDir)
 		}
 		return sharedError(place)
 	}
-	return removeIfExists(s.sharedPath())
+	return pgnode.RemoveIfExists(s.sharedPath())
 }

@@ -34,7 +34,7 @@ var (
 
 // readRedo is zero if the control file was being written.
 func (s *Server) readRedo() int64 {
-	control, _ := os.ReadFile(s.dataPath(controlFile))
+	control, _ := os.ReadFile(s.DataPath(controlFile))
 	if controlLength(control) == 0 {
 		return 0
 	}
@@ -47,12 +47,12 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 	if stamped == 0 || stamped >= s.readRedo() {
 		return nil
 	}
-	control, controlErr := s.controlData(ctx)
+	control, controlErr := s.ControlData(ctx)
 	l, err := s.readOwnLog(ctx, nil)
 	if err != nil || controlErr != nil {
 		return ctx.Err()
 	}
-	pageSize, pagesInFile := int64(control.number("Database block size")), int64(control.number("Blocks per segment of large relation"))
+	pageSize, pagesInFile := int64(control.Number("Database block size")), int64(control.Number("Blocks per segment of large relation"))
 	dirs := map[string]string{}
 	for _, dir := range s.tablespaces("*") {
 		dirs[filepath.Base(filepath.Dir(dir))] = dir
@@ -113,7 +113,7 @@ func (s *Server) beingDropped(r record, line []byte, pageSize int64) string {
 	if m == nil {
 		return ""
 	}
-	catalog, _ := os.ReadFile(s.dataPath("global", string(m[2]))) // one that is missing shows nothing
+	catalog, _ := os.ReadFile(s.DataPath("global", string(m[2]))) // one that is missing shows nothing
 	at := func(offset int64) uint32 {
 		if offset += number(m[3]) * pageSize; offset+4 <= int64(len(catalog)) {
 			return binary.NativeEndian.Uint32(catalog[offset:])

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // pg_upgrade makes a database that is on timeline 1 again, while the archive may still have the old cluster's history files. It keeps the
@@ -36,11 +38,11 @@ func notedTimeline(note string) (timeline uint64) {
 // noteForUpgrade takes zero for the timeline of a primary that does not archive. It does not wait for the standbys, which may be yet to come.
 func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
 	k := &s.archive
-	if time.Since(k.noteCheckedAt) < slotInterval {
+	if time.Since(k.noteCheckedAt) < pgnode.CheckInterval {
 		return nil
 	}
 	if k.noteCheckedAt = time.Now(); k.note == "" {
-		if err := k.conn.row(ctx, noteQuery, &k.note); err != nil {
+		if err := k.conn.Row(ctx, noteQuery, &k.note); err != nil {
 			return err
 		}
 	}
@@ -55,12 +57,12 @@ func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
 		return nil
 	}
 	k.note = ""
-	return k.conn.exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; comment on role "+engine.AgentRole+" is "+literal(note))
+	return k.conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; comment on role "+engine.AgentRole+" is "+pgconf.Literal(note))
 }
 
 // takeOverUpgraded does nothing to a database that has never been a cluster's, or is one's as it was.
-func (s *Server) takeOverUpgraded(ctx context.Context, control controlData) error {
-	if exists(s.dataPath(formatFile)) {
+func (s *Server) takeOverUpgraded(ctx context.Context, control pgnode.ControlData) error {
+	if pgnode.Exists(s.DataPath(formatFile)) {
 		return nil
 	}
 	// A refusal is tried again every few seconds, and each question can cost the log a segment.
@@ -72,7 +74,7 @@ func (s *Server) takeOverUpgraded(ctx context.Context, control controlData) erro
 		asked.system, asked.note = system, answers[0]
 	}
 	note := s.archive.asked.note
-	if note == "" || control.number("Latest checkpoint's TimeLineID") != 1 {
+	if note == "" || control.Number("Latest checkpoint's TimeLineID") != 1 {
 		return nil
 	}
 	if err := s.keepFormerSettings(ctx, note); err != nil {
@@ -89,16 +91,16 @@ func (s *Server) leaveFormerTimelines(noted uint64) error {
 		return err
 	}
 	last := noted + 2*noteInterval
-	s.opts.Log.Info("skipping the timelines that the database may have had before it was upgraded", "last", last)
+	s.Opts.Log.Info("skipping the timelines that the database may have had before it was upgraded", "last", last)
 	if err := s.writeHistories(nil, last); err != nil {
 		return err
 	}
-	return s.tools.write(s.dataPath(recoverySignal), []byte(skipSignal))
+	return s.Tools.Write(s.DataPath(recoverySignal), []byte(skipSignal))
 }
 
 // skipMark returns skipSignal if that is the file's text.
 func (s *Server) skipMark(file string) []byte {
-	if text, _ := os.ReadFile(s.dataPath(file)); string(text) == skipSignal {
+	if text, _ := os.ReadFile(s.DataPath(file)); string(text) == skipSignal {
 		return text
 	}
 	return nil
@@ -107,7 +109,7 @@ func (s *Server) skipMark(file string) []byte {
 // resumeSkip has an interrupted one run again. It has no target to go past, and no client has written.
 func (s *Server) resumeSkip() error {
 	if mark := s.skipMark(restoringFile); mark != nil {
-		return s.tools.write(s.dataPath(recoverySignal), mark)
+		return s.Tools.Write(s.DataPath(recoverySignal), mark)
 	}
 	return nil
 }
@@ -117,10 +119,10 @@ func (s *Server) skipSettings() (settings []string) {
 	if s.skipMark(recoverySignal) == nil {
 		return nil
 	}
-	for name, value := range fixed {
+	for name, value := range pgconf.Fixed {
 		if strings.HasPrefix(name, "recovery_") && value == "" {
 			settings = append(settings, name+"=")
 		}
 	}
-	return append(settings, endCommand+"=", "restore_command=false", "recovery_target_timeline=current")
+	return append(settings, pgconf.EndCommand+"=", "restore_command=false", "recovery_target_timeline=current")
 }

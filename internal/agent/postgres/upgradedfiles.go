@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
 )
 
 // pg_upgrade leaves the old settings files behind, and the new ones have what initdb chose for its host, such as
@@ -20,10 +21,12 @@ const usersConf = "postgresql.conf"
 // filesWithSettings names those of the data directory that have any of the operator's, or had by that note.
 // Nodes may differ in that, and a commit at each failover could stand in the way of the replays.
 func (s *Server) filesWithSettings(note string) (files []string) {
-	for _, file := range []string{usersConf, autoConf} {
-		text, _ := os.ReadFile(s.dataPath(file)) // it need not exist
-		set := parseOverrides(text)
-		maps.DeleteFunc(set, func(name, _ string) bool { return file == autoConf && (sizes[name] != "" || isReserved(name)) })
+	for _, file := range []string{usersConf, pgconf.AutoConf} {
+		text, _ := os.ReadFile(s.DataPath(file)) // it need not exist
+		set := pgconf.Parse(text)
+		maps.DeleteFunc(set, func(name, _ string) bool {
+			return file == pgconf.AutoConf && (pgconf.Sizes[name] != "" || pgconf.IsReserved(name))
+		})
 		if len(set) > 0 || strings.Contains(note, file) {
 			files = append(files, file)
 		}
@@ -37,22 +40,22 @@ func (s *Server) keepFormerSettings(ctx context.Context, note string) error {
 	if err != nil {
 		return err
 	}
-	lastStart, _ := os.ReadFile(s.dataPath(lastStartFile)) // without it, nothing is assumed
+	lastStart, _ := os.ReadFile(s.DataPath(lastStartFile)) // without it, nothing is assumed
 	// Once it has run with initdb's settings, they may be the ones that its applications know. Every primary records its sizes.
-	untouched, copied := strings.Contains(string(lastStart), `"-b"`), s.readOverrides().number("max_wal_senders") > 0
-	if fresh && (strings.Contains(note, usersConf) || !untouched) || strings.Contains(note, autoConf) && !copied {
-		return fmt.Errorf("%s comes from a cluster whose settings it lacks; copy %s and %s from the old data directory into it", s.opts.DataDir, usersConf, autoConf)
+	untouched, copied := strings.Contains(string(lastStart), `"-b"`), s.readOverrides().Number("max_wal_senders") > 0
+	if fresh && (strings.Contains(note, usersConf) || !untouched) || strings.Contains(note, pgconf.AutoConf) && !copied {
+		return fmt.Errorf("%s comes from a cluster whose settings it lacks; copy %s and %s from the old data directory into it", s.Opts.DataDir, usersConf, pgconf.AutoConf)
 	}
 	if !fresh {
 		return nil
 	}
-	s.opts.Log.Info("taking initdb's settings and trust rules out of the upgraded database's files, since its cluster had none")
-	rules, err := os.ReadFile(s.dataPath("pg_hba.conf"))
+	s.Opts.Log.Info("taking initdb's settings and trust rules out of the upgraded database's files, since its cluster had none")
+	rules, err := os.ReadFile(s.DataPath("pg_hba.conf"))
 	if err != nil {
 		return err
 	}
 	rules = trustedHost.ReplaceAll(trustedSocket.ReplaceAll(rules, []byte("${1}peer")), []byte("${1}scram-sha-256"))
-	return errors.Join(s.tools.write(s.dataPath("pg_hba.conf"), rules), s.tools.write(s.dataPath(usersConf), []byte(plain)))
+	return errors.Join(s.Tools.Write(s.DataPath("pg_hba.conf"), rules), s.Tools.Write(s.DataPath(usersConf), []byte(plain)))
 }
 
 var (
@@ -65,13 +68,13 @@ var (
 
 // withoutInitdbSettings returns the data directory's file less those, and whether it had any: that is, from this release's initdb.
 func (s *Server) withoutInitdbSettings(ctx context.Context) (text string, had bool, err error) {
-	output, err := engine.Output(s.tools.command(ctx, "initdb", "--show", "-D", s.opts.DataDir))
+	output, err := engine.Output(s.Tools.Command(ctx, "initdb", "--show", "-D", s.Opts.DataDir))
 	path := samplePath.FindSubmatch(output)
 	if path == nil {
 		return "", false, errors.Join(errors.New("initdb does not say where its sample of the settings is"), err)
 	}
 	sample, err := os.ReadFile(string(path[1]))
-	own, _ := os.ReadFile(s.dataPath(usersConf)) // it need not exist
+	own, _ := os.ReadFile(s.DataPath(usersConf)) // it need not exist
 	model, lines, alike := strings.Split(string(sample), "\n"), strings.Split(string(own), "\n"), 0
 	for i, line := range lines[:min(len(lines), len(model)-1)] {
 		if line == model[i] {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/control/pgservices"
 	"holdfast/internal/shared/wait"
 )
@@ -40,8 +41,8 @@ type ward struct {
 
 // guardWorkers looks after each ward, for as long as it is one, until ctx ends.
 func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, shield *shield) {
-	conn := session{config: config}
-	defer conn.close()
+	conn := pgnode.Session{Config: config}
+	defer conn.Close()
 	type guard struct {
 		dismiss context.CancelFunc
 		done    chan struct{}
@@ -53,8 +54,8 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger,
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 		var wards []ward
 		var subscriptions int64
-		if pause = guardInterval; conn.row(ctx, wardsQuery, &wards, &subscriptions) != nil {
-			pause = slotRetry // the watch beside this one reports it
+		if pause = guardInterval; conn.Row(ctx, wardsQuery, &wards, &subscriptions) != nil {
+			pause = pgnode.RetryPause // the watch beside this one reports it
 			continue
 		}
 		if crowd.Swap(subscriptions) < subscriptions && len(enabled) == 0 {
@@ -74,7 +75,7 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger,
 				defer dismiss()
 				if err := w.guard(duty, config, &crowd); err != nil {
 					log.Debug("cannot keep a subscription's workers from confirming too early", "ward", w, "error", err)
-					_ = wait.Sleep(duty, slotRetry) // once it is dismissed, there is nothing to try again
+					_ = wait.Sleep(duty, pgnode.RetryPause) // once it is dismissed, there is nothing to try again
 				}
 			}()
 		}
@@ -96,13 +97,13 @@ func (w ward) guard(duty context.Context, config *pgx.ConnConfig, crowd *crowd) 
 
 // stillWaiter keeps a worker stopped, and so deaf to signals, until the standbys have its commit.
 func stillWaiter(ctx context.Context, config *pgx.ConnConfig, pid int) error {
-	barrier := session{config: config}
-	defer barrier.close()
-	conn, err := connect(ctx, config)
+	barrier := pgnode.Session{Config: config}
+	defer barrier.Close()
+	conn, err := pgnode.Connect(ctx, config)
 	if err != nil {
 		return err
 	}
-	barrier.conn = conn
+	barrier.Conn = conn
 	return pgservices.WhileStill(ctx, conn, pid, func(look context.Context, worker *os.Process) error {
 		var waits bool
 		if err := conn.QueryRow(look, awaitsStandbys, pid).Scan(&waits); err != nil || !waits {
@@ -111,8 +112,8 @@ func stillWaiter(ctx context.Context, config *pgx.ConnConfig, pid int) error {
 		// Whoever signals all that wait for the standbys reaches the barrier too.
 		for ; ; time.Sleep(guardInterval) {
 			var cut error
-			lost := barrier.use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-				if _, cut = pgservices.Confirm(ctx, conn.PgConn(), emptyCommit); conn.IsClosed() {
+			lost := barrier.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+				if _, cut = pgservices.Confirm(ctx, conn.PgConn(), pgnode.EmptyCommit); conn.IsClosed() {
 					return cut
 				}
 				return nil

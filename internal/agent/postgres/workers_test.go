@@ -73,7 +73,7 @@ func TestATurnstileStaysShutWhenThePostmasterAloneDies(t *testing.T) {
 		}
 		go func() { ended <- postgres.KeepTurnstile(a.ctx, config, "app", "feed") }()
 		a.await(barred)
-		testkit.Must(t, a.Process().Signal(syscall.SIGKILL))
+		testkit.Must(t, a.Process.Signal(syscall.SIGKILL))
 		for range 5 { // two are the logins of the next turnstile
 			select {
 			case <-refusals:

@@ -10,7 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/config"
 )
 
@@ -107,7 +107,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 		return nil
 	})
 	if err == nil && c.record.Engine == "postgres" {
-		err = postgres.CheckData(f.Agent.PGBin, f.Agent.RunAs, c.dataDir(m.name))
+		err = pgnode.CheckData(f.Agent.PGBin, f.Agent.RunAs, c.dataDir(m.name))
 	}
 	return m, err
 }

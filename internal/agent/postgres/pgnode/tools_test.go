@@ -1,4 +1,4 @@
-package postgres
+package pgnode
 
 import (
 	"errors"
@@ -18,7 +18,7 @@ func TestSettingsAreCheckedOffTheCommandLine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := (tools{bin: bin}).checkValues(map[string]string{"archive_command": "TOKEN=hush true"}); err != nil {
+	if err := (Tools{bin: bin}).CheckValues(map[string]string{"archive_command": "TOKEN=hush true"}); err != nil {
 		t.Fatal(err)
 	}
 	arguments, _ := os.ReadFile(filepath.Join(bin, "arguments"))

@@ -1,4 +1,4 @@
-package postgres
+package pgnode
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func TestAFileIsWrittenUnderANameThatBackupsSkip(t *testing.T) {
 	if _, err := unix.InotifyAddWatch(watch, dir, unix.IN_CREATE); err != nil {
 		t.Fatal(err)
 	}
-	if err := (tools{}).write(filepath.Join(dir, baseFile), nil); err != nil {
+	if err := (Tools{}).Write(filepath.Join(dir, "notes"), nil); err != nil {
 		t.Fatal(err)
 	}
 	event := make([]byte, 4096)
