@@ -32,6 +32,7 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/pgservices"
@@ -84,8 +85,8 @@ type Agent struct {
 
 	settings      settingsReader
 	plugins       pluginBar
-	subscriptions postgres.SubscriptionWatch
-	mended        atomic.Pointer[sighting] // of the last reign that has run postgres.MendSlots
+	subscriptions subscription.Watch
+	mended        atomic.Pointer[sighting] // of the last reign that has run subscription.MendSlots
 	locks         lockWatch
 
 	excused uint64 // the epoch whose lost commits an operator has accepted; it belongs to lead

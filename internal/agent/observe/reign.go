@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wait"
@@ -126,7 +126,7 @@ func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	renewals.Go(func() { r.keepArchive(first.Unarchived) })
 	if r.Agent.server.latest.Load().subscribed {
 		renewals.Go(func() {
-			if postgres.MendSlots(r.ctx, r.Agent.server.admin(), r.log, func() bool { return true }); r.ctx.Err() == nil {
+			if subscription.MendSlots(r.ctx, r.Agent.server.admin(), r.log, func() bool { return true }); r.ctx.Err() == nil {
 				r.mended.Store(r.server)
 			}
 		})

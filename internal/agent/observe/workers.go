@@ -5,23 +5,23 @@ import (
 	"slices"
 	"time"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/wait"
 )
 
 // holdLimit is how long after a promotion workers wait for an epoch to open, and for the slots to be mended.
 const holdLimit = time.Minute
 
-// holdWorkers keeps the workers of a server that Patroni promotes from starting before postgres.MendSlots has run.
+// holdWorkers keeps the workers of a server that Patroni promotes from starting before subscription.MendSlots has run.
 // It does so only for subscriptions that are synchronising a table.
 func (a *Agent) holdWorkers(ctx context.Context) {
 	type hold struct {
 		context.Context
 		end context.CancelFunc
 	}
-	holds := map[postgres.Subscription]hold{}
+	holds := map[subscription.Subscription]hold{}
 	for standbyAt := (time.Time{}); wait.Sleep(ctx, lookInterval) == nil; {
-		var syncing []postgres.Subscription
+		var syncing []subscription.Subscription
 		seen, mended := a.server.latest.Load(), a.mended.Load()
 		if !seen.Up || seen.Primary && time.Since(standbyAt) < holdLimit && (mended == nil || mended.life != seen.life) {
 			continue
@@ -31,7 +31,7 @@ func (a *Agent) holdWorkers(ctx context.Context) {
 		}
 		if !seen.Primary && seen.subscribed {
 			look, cancel := context.WithTimeout(ctx, lookLimit)
-			err := a.server.row(look, postgres.SyncingSubscriptions, &syncing)
+			err := a.server.row(look, subscription.SyncingQuery, &syncing)
 			if cancel(); err != nil {
 				continue // the next look reports it
 			}

@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -215,7 +216,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	statements = append(statements,
 		"DO $$BEGIN IF to_regrole('"+engine.AgentRole+"') IS NULL THEN CREATE ROLE "+engine.AgentRole+"; END IF; END$$",
 		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+pgconf.Literal(verifier),
-		anchor, raiseSubscriptions)
+		anchor, subscription.RaiseSubscriptions)
 	if _, err := s.runAlone(ctx, statements...); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -14,11 +14,11 @@ func TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes(t *testing.T) {
 		const held = "exists (select from pg_locks join pg_stat_subscription using (pid) where not granted)"
 		a, b := newPair(t, version)
 		a.exec(`create subscription "it's $$" connection 'host=/nowhere' publication feed with (connect = false, synchronous_commit = on)`, `alter subscription "it's $$" enable`)
-		a.want(postgres.SyncingSubscriptions, "")
+		a.want(subscription.SyncingQuery, "")
 		a.exec("select pg_replication_origin_create('mine')", "update pg_replication_origin set roname = format('pg_%s_1', oid) from pg_subscription where roname = 'mine'")
 		a.awaitReplay(b)
-		var syncing []postgres.Subscription
-		testkit.Must(t, json.Unmarshal([]byte(b.text(postgres.SyncingSubscriptions)), &syncing))
+		var syncing []subscription.Subscription
+		testkit.Must(t, json.Unmarshal([]byte(b.text(subscription.SyncingQuery)), &syncing))
 
 		ctx, release := context.WithCancel(b.ctx)
 		defer release()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"os/exec"
 
-	"github.com/jackc/pgx/v5"
-
 	"holdfast/internal/agent/engine"
 )
 
@@ -19,13 +17,8 @@ const (
 )
 
 var (
-	SlotName      = slotName
-	MendSlotsOnce = mendSlots
+	SlotName = slotName
 )
-
-func KeepTurnstile(duty context.Context, config *pgx.ConnConfig, database, name string) error {
-	return subscription{database, name}.keepTurnstile(context.WithoutCancel(duty), duty, config, &crowd{})
-}
 
 func (s *Server) Options() *engine.Options { return &s.Opts }
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/subscription"
 )
 
 // A new primary's workers start at once, and would confirm all that its log holds, of which the quorum may not have the end yet.
@@ -40,7 +42,7 @@ func (s *Server) raiseWhileHushed(ctx context.Context) {
 	defer cancel()
 	conn := pgnode.LocalSession(s.Admin())
 	defer conn.Close()
-	_ = makeSubscriptionsWait(ctx, conn, s.Opts.Log) // the watch tries again and reports, and a failover must go on
+	_ = subscription.MakeAllWait(ctx, conn, s.Opts.Log) // the watch tries again and reports, and a failover must go on
 }
 
 // resumeHush takes over from an agent that has promoted this server, and ended before it had lifted the hush.
@@ -68,7 +70,7 @@ func (s *Server) unhush(instance string) {
 	}
 	go func() {
 		runs := func() bool { return instance == s.Instance() }
-		MendSlots(context.Background(), s.Admin(), s.Opts.Log, runs)
+		subscription.MendSlots(context.Background(), s.Admin(), s.Opts.Log, runs)
 		for ; runs(); time.Sleep(pgnode.RetryPause) {
 			err := errors.Join(s.dropHushLine(runs), s.Reload())
 			if err == nil {
@@ -88,4 +90,22 @@ func (s *Server) dropHushLine(runs func() bool) error {
 		return err
 	}
 	return s.Tools.WriteQuickly(s.ServerPath("role.conf"), strings.Replace(string(text), hushLine, "", 1))
+}
+
+// subscriptionKeeper is the state of the work on subscriptions that Status starts.
+type subscriptionKeeper struct {
+	exist atomic.Bool
+	watch subscription.Watch
+
+	barrierFollows atomic.Bool            // this agent has promoted a server, or has found a primary
+	unhushed       atomic.Pointer[string] // the last instance for which that was begun
+}
+
+func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
+	k := &s.subscriptions
+	k.exist.Store(exist)
+	if !standby {
+		s.resumeHush(instance)
+	}
+	k.watch.StartAs(s.Admin, s.Opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() }, false)
 }

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/agent/priority"
 )
 
@@ -50,7 +51,7 @@ func (s *Server) tendPriorities(ctx context.Context, instance string) {
 	}
 	done := make(map[int]bool, len(classes))
 	for pid, class := range classes {
-		if done[pid] = true; p.done[pid] || pid != postmaster && pid != gate && !isChild(pid, postmaster) {
+		if done[pid] = true; p.done[pid] || pid != postmaster && pid != gate && !subscription.IsChild(pid, postmaster) {
 			continue
 		}
 		err := priority.Set(pid, class)
@@ -61,7 +62,7 @@ func (s *Server) tendPriorities(ctx context.Context, instance string) {
 		}
 		if waits {
 			done[pid], p.at = false, time.Now().Add(-prioritiesInterval/2)
-		} else if err != nil && isChild(pid, postmaster) {
+		} else if err != nil && subscription.IsChild(pid, postmaster) {
 			trouble = err
 		}
 	}

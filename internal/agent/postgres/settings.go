@@ -20,6 +20,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/probe"
 )
@@ -106,7 +107,7 @@ func (s *Server) startingSizes(ctx context.Context) (map[string]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	connections := s.Opts.MaxConnections + spareConnections + turnstileRoom(s.Opts.Settings["max_logical_replication_workers"])
+	connections := s.Opts.MaxConnections + spareConnections + subscription.TurnstileRoom(s.Opts.Settings["max_logical_replication_workers"])
 	least := map[string]uint64{"max_connections": uint64(connections), "max_wal_senders": 40}
 	starting := map[string]uint64{}
 	for name, label := range pgconf.Sizes {

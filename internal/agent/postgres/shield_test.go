@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/control/pgservices"
 	"holdfast/internal/tools/testkit"
 )
@@ -39,7 +39,7 @@ func TestAWorkerWithoutAGateConfirmsNoCommitThatItWaitsFor(t *testing.T) {
 				run(publisher, "create table t (); create publication feed for table t")
 				run(user, "create table t ()")
 				run(user, "create subscription feed connection '"+source.DSN+"' publication feed with (synchronous_commit = on, copy_data = off)")
-				var watch postgres.SubscriptionWatch
+				var watch subscription.Watch
 				watch.Start(func() *pgx.ConnConfig {
 					config := pgservices.Harden(user.Config())
 					config.RuntimeParams["synchronous_commit"] = "local" // so no barrier holds the worker
@@ -106,7 +106,7 @@ func TestAWorkerThatCannotBeShieldedIsReported(t *testing.T) {
 	testkit.Must(t, err)
 	defer func() { testkit.Must(t, unix.PtraceDetach(worker)) }()
 
-	var watch postgres.SubscriptionWatch
+	var watch subscription.Watch
 	watch.Start(func() *pgx.ConnConfig { return pgservices.Harden(user.Config()) }, slog.New(slog.DiscardHandler), func() bool { return ctx.Err() == nil })
 	testkit.Eventually(t, "the refusal", func() error {
 		if trouble := watch.Trouble(); !errors.Is(trouble, unix.EPERM) {

@@ -10,6 +10,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -60,7 +61,7 @@ func TestATableThatIsFinishingGetsNoSlot(t *testing.T) {
 			_, err := worker.Exec(a.ctx, "begin; update pg_subscription_rel set srsubstate = 's', srsublsn = 'FF/0'")
 			testkit.Must(t, err)
 			mended := make(chan error, 1)
-			go func() { mended <- postgres.MendSlotsOnce(a.ctx, a.Admin(), a.opts.Log) }()
+			go func() { mended <- subscription.MendOnce(a.ctx, a.Admin(), a.opts.Log) }()
 			a.await("exists (select from pg_locks where locktype = 'transactionid' and not granted)")
 			_, err = worker.Exec(a.ctx, end.sql)
 			testkit.Must(t, errors.Join(err, testkit.Receive(t, mended)))
@@ -80,7 +81,7 @@ func TestASlotIsMendedByTheLoginThatAWorkerWouldMake(t *testing.T) {
 		mend := func(conninfo string, slots int) {
 			t.Helper()
 			a.exec("update pg_subscription set subconninfo = '" + conninfo + "'")
-			if err := postgres.MendSlotsOnce(a.ctx, a.Admin(), a.opts.Log); (err == nil) != (slots == 1) {
+			if err := subscription.MendOnce(a.ctx, a.Admin(), a.opts.Log); (err == nil) != (slots == 1) {
 				t.Fatalf("with %s: %v", conninfo, err)
 			}
 			a.wantSlots("with "+conninfo, slots)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -76,7 +76,7 @@ func TestATableThatHasMissedChangesIsCopiedAgainAndKeepsOtherRows(t *testing.T) 
 				"alter table part enable trigger t", "fires on a replica"},
 		} {
 			run(obstacle.conn, obstacle.make)
-			if err := postgres.MendSlotsOnce(a.ctx, a.Admin(), a.opts.Log); err == nil || !strings.Contains(err.Error(), obstacle.reason) {
+			if err := subscription.MendOnce(a.ctx, a.Admin(), a.opts.Log); err == nil || !strings.Contains(err.Error(), obstacle.reason) {
 				t.Fatalf("after %s: %v", obstacle.make, err)
 			}
 			a.want(rows, before)

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/tools/testkit"
 )
 
@@ -71,7 +72,9 @@ func TestATurnstileStaysShutWhenThePostmasterAloneDies(t *testing.T) {
 			}
 			return conn, err
 		}
-		go func() { ended <- postgres.KeepTurnstile(a.ctx, config, "app", "feed") }()
+		go func() {
+			ended <- subscription.Subscription{Database: "app", Name: "feed"}.KeepTurnstile(context.WithoutCancel(a.ctx), a.ctx, config, &subscription.Crowd{})
+		}()
 		a.await(barred)
 		testkit.Must(t, a.Process.Signal(syscall.SIGKILL))
 		for range 5 { // two are the logins of the next turnstile

@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"context"
@@ -35,7 +35,7 @@ const (
 
 // ward is a subscription, or else the process of a worker that has waited long.
 type ward struct {
-	subscription
+	Subscription
 	Waiter int
 }
 
@@ -48,7 +48,7 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger,
 		done    chan struct{}
 	}
 	guards := map[ward]guard{}
-	crowd := crowd{shield: shield}
+	crowd := Crowd{shield: shield}
 	enabled := make(chan struct{}, 1)
 	go watchTables(ctx, config, log, enabled)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
@@ -88,11 +88,11 @@ func guardWorkers(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger,
 }
 
 // guard's own waits end with the server at the latest. A worker can outlive the postmaster, and so the duty.
-func (w ward) guard(duty context.Context, config *pgx.ConnConfig, crowd *crowd) error {
+func (w ward) guard(duty context.Context, config *pgx.ConnConfig, crowd *Crowd) error {
 	if w.Waiter != 0 {
 		return stillWaiter(context.WithoutCancel(duty), config, w.Waiter)
 	}
-	return w.keepTurnstile(context.WithoutCancel(duty), duty, config, crowd)
+	return w.KeepTurnstile(context.WithoutCancel(duty), duty, config, crowd)
 }
 
 // stillWaiter keeps a worker stopped, and so deaf to signals, until the standbys have its commit.

@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"fmt"

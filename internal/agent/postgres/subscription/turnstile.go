@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"context"
@@ -43,27 +43,27 @@ var turnstileSettings = map[string]string{
 	"application_name": turnstileName, "session_replication_role": "replica", "log_min_messages": "panic", "log_min_error_statement": "panic",
 }
 
-type subscription struct{ Database, Name string }
+type Subscription struct{ Database, Name string }
 
-// crowd is the number of a server's turnstiles, and the shield that they share.
-type crowd struct {
+// Crowd is the number of a server's turnstiles, and the shield that they share.
+type Crowd struct {
 	atomic.Int64
 	shield *shield
 }
 
 // stretch lengthens a turnstile's interval, so that many cost no more logins and queries than a few.
-func (c *crowd) stretch(interval time.Duration) time.Duration {
+func (c *Crowd) stretch(interval time.Duration) time.Duration {
 	return interval * time.Duration(max(c.Load(), usualWorkers)) / usualWorkers
 }
 
-// turnstileRoom is the connections that they take beyond spareConnections, given max_logical_replication_workers. Each is two, and four as it is replaced.
-func turnstileRoom(setting string) int {
+// TurnstileRoom is the connections that they take beyond spareConnections, given max_logical_replication_workers. Each is two, and four as it is replaced.
+func TurnstileRoom(setting string) int {
 	workers, _ := strconv.Atoi(setting) // zero if not given
 	return 4 * max(0, workers-usualWorkers)
 }
 
-// keepTurnstile replaces one with the next while it has that duty.
-func (sub subscription) keepTurnstile(ctx, duty context.Context, config *pgx.ConnConfig, crowd *crowd) error {
+// KeepTurnstile replaces one with the next while it has that duty.
+func (sub Subscription) KeepTurnstile(ctx, duty context.Context, config *pgx.ConnConfig, crowd *Crowd) error {
 	config = config.Copy()
 	config.Database = sub.Database
 	maps.Copy(config.RuntimeParams, turnstileSettings)
@@ -116,7 +116,7 @@ func (r *request) awaitQueued(ctx context.Context, other *request) error {
 type turnstile struct{ share, bar request }
 
 // enqueue puts a turnstile behind all who wait at the last one, if there is one.
-func (sub subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, last *turnstile) (_ *turnstile, err error) {
+func (sub Subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, last *turnstile) (_ *turnstile, err error) {
 	t := &turnstile{}
 	var logins sync.WaitGroup
 	for _, r := range []*request{&t.share, &t.bar} {
@@ -140,7 +140,7 @@ func (sub subscription) enqueue(ctx context.Context, config *pgx.ConnConfig, las
 }
 
 // stand returns when the turnstile is to be replaced. An ALTER SUBSCRIPTION that is ahead of it stands in for it meanwhile.
-func (t *turnstile) stand(ctx, duty context.Context, crowd *crowd) error {
+func (t *turnstile) stand(ctx, duty context.Context, crowd *Crowd) error {
 	if <-t.share.done; t.share.err != nil {
 		return t.share.err
 	}

@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"context"
@@ -56,8 +56,8 @@ func (s *shield) cover(ctx context.Context, conn *pgx.Conn) {
 			continue
 		}
 		err := errors.New("the server's processes are out of the agent's sight")
-		if isChild(int(conn.PgConn().PID()), postmaster) {
-			if err = s.add(pid, postmaster); !isChild(pid, postmaster) {
+		if IsChild(int(conn.PgConn().PID()), postmaster) {
+			if err = s.add(pid, postmaster); !IsChild(pid, postmaster) {
 				continue // it has ended
 			}
 		}
@@ -69,7 +69,7 @@ func (s *shield) cover(ctx context.Context, conn *pgx.Conn) {
 
 func (s *shield) add(pid, postmaster int) (err error) {
 	worker, _ := os.FindProcess(pid) // it cannot fail on Linux
-	if !isChild(pid, postmaster) {
+	if !IsChild(pid, postmaster) {
 		return worker.Release()
 	}
 	if s.workers[pid] = worker; !s.tied {
@@ -110,8 +110,8 @@ func hasEnded(pidfd, milliseconds int) bool {
 	return ready > 0
 }
 
-// isChild is false of a process that is ending, which has no memory any more.
-func isChild(pid, parent int) bool {
+// IsChild is false of a process that is ending, which has no memory any more.
+func IsChild(pid, parent int) bool {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return false

@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"context"
@@ -79,7 +79,7 @@ func MendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, ru
 	patience, cancel := context.WithTimeout(ctx, mendPatience)
 	defer cancel()
 	for logged := ""; runs(); {
-		err := mendSlots(patience, config, log)
+		err := MendOnce(patience, config, log)
 		if err == nil || ctx.Err() != nil || !runs() {
 			return
 		}
@@ -118,14 +118,14 @@ func watchTables(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger, 
 			continue
 		}
 		began := time.Now()
-		if err := mendSlots(ctx, config, log); err != nil && ctx.Err() == nil {
+		if err := MendOnce(ctx, config, log); err != nil && ctx.Err() == nil {
 			log.Warn("cannot mend subscriptions' tables that may have lost their slot", "error", err)
 		}
 		pause = max(min(2*pause, mendPatience), 2*time.Since(began))
 	}
 }
 
-func mendSlots(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) error {
+func MendOnce(ctx context.Context, config *pgx.ConnConfig, log *slog.Logger) error {
 	var databases map[string][]uint32
 	err := pgnode.Once(ctx, config, syncingQuery, &databases)
 	for database, subscriptions := range databases {

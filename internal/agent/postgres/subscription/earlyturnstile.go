@@ -1,4 +1,4 @@
-package postgres
+package subscription
 
 import (
 	"context"
@@ -16,19 +16,16 @@ import (
 // is two new processes and a login to the publisher ahead of the first row. So a turnstile is set up on the standby.
 
 const (
-	// SyncingSubscriptions gives those that have a table in its first synchronisation, as JSON for Subscription.
-	SyncingSubscriptions = `select json_agg(json_build_object('database', datname, 'name', subname)) from pg_subscription s join pg_database d on d.oid = subdbid
+	// SyncingQuery gives those that have a table in its first synchronisation, as JSON for Subscription.
+	SyncingQuery = `select json_agg(json_build_object('database', datname, 'name', subname)) from pg_subscription s join pg_database d on d.oid = subdbid
   where subenabled and exists (select from pg_replication_origin where starts_with(roname, format('pg_%s_', s.oid)))`
 
 	// Each round is a transaction, so that no snapshot holds up replay, and the last is not read-only.
 	barAtPromotion = `begin while pg_is_in_recovery() loop perform pg_sleep(0.001); commit; end loop; commit; execute %s; end`
 )
 
-// Subscription names one.
-type Subscription = subscription
-
 // HoldFromPromotion keeps the subscription's workers on a standby from starting, until ctx ends or the server ends its sessions.
-func (sub subscription) HoldFromPromotion(ctx context.Context, config *pgx.ConnConfig) error {
+func (sub Subscription) HoldFromPromotion(ctx context.Context, config *pgx.ConnConfig) error {
 	config = config.Copy()
 	config.Database = sub.Database
 	maps.Copy(config.RuntimeParams, turnstileSettings)

@@ -1,4 +1,5 @@
-package postgres
+// Package subscription keeps a failover from losing the rows of a server's logical subscriptions.
+package subscription
 
 import (
 	"context"
@@ -23,7 +24,7 @@ const (
 
 	hasty = `subsynccommit not in ('on', 'remote_apply')`
 	// The catalog is shared, so one statement serves all databases. It reaches the workers as ALTER SUBSCRIPTION does.
-	raiseSubscriptions = `update pg_catalog.pg_subscription set subsynccommit = 'on' where oid in ` +
+	RaiseSubscriptions = `update pg_catalog.pg_subscription set subsynccommit = 'on' where oid in ` +
 		`(select oid from pg_catalog.pg_subscription where ` + hasty + ` for update skip locked)`
 	// Without the lock, a user's ALTER SUBSCRIPTION that has just read the row would fail.
 	lockSubscriptions = `set local lock_timeout = 10; lock pg_subscription in exclusive mode; `
@@ -41,14 +42,14 @@ const restartWorkers = `select pg_sleep(0.002); select pg_terminate_backend(min(
   from pg_stat_subscription s left join pg_stat_activity a using (pid) where subid in (%s) and s.pid is not null group by subid
   having min(xact_start) < now() and not bool_or(relid is not null or wait_event is not distinct from 'SyncRep')`
 
-// SubscriptionWatch keeps a primary's subscriptions waiting for the standbys.
-type SubscriptionWatch struct {
+// Watch keeps a primary's subscriptions waiting for the standbys.
+type Watch struct {
 	watching atomic.Bool
 	shield   atomic.Pointer[shield]
 }
 
 // Trouble says why the latest worker has no shield, if it needs one.
-func (w *SubscriptionWatch) Trouble() error {
+func (w *Watch) Trouble() error {
 	if s := w.shield.Load(); s != nil && s.duty.Err() == nil && s.trouble.Load() != nil {
 		return *s.trouble.Load()
 	}
@@ -56,11 +57,12 @@ func (w *SubscriptionWatch) Trouble() error {
 }
 
 // Start watches a server that somebody else has started, for as long as needed says so, unless it is watching already.
-func (w *SubscriptionWatch) Start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool) {
-	w.start(admin, log, needed, true)
+func (w *Watch) Start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool) {
+	w.StartAs(admin, log, needed, true)
 }
 
-func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool, shielded bool) {
+// StartAs is Start with the choice of a shield, which a server below a gate does not need.
+func (w *Watch) StartAs(admin func() *pgx.ConnConfig, log *slog.Logger, needed func() bool, shielded bool) {
 	if !needed() || !w.watching.CompareAndSwap(false, true) {
 		return
 	}
@@ -76,7 +78,7 @@ func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger
 		go guardWorkers(watching, admin(), log, w.shield.Load())
 		for ; needed(); time.Sleep(subscriptionInterval) {
 			// It ends with the server at the latest.
-			if err := makeSubscriptionsWait(context.Background(), conn, log); err != nil && needed() {
+			if err := MakeAllWait(context.Background(), conn, log); err != nil && needed() {
 				log.Warn("cannot make the subscriptions wait for the standbys", "error", err)
 				time.Sleep(pgnode.RetryPause)
 			}
@@ -84,7 +86,7 @@ func (w *SubscriptionWatch) start(admin func() *pgx.ConnConfig, log *slog.Logger
 	}()
 }
 
-func makeSubscriptionsWait(ctx context.Context, conn *pgnode.Session, log *slog.Logger) error {
+func MakeAllWait(ctx context.Context, conn *pgnode.Session, log *slog.Logger) error {
 	var needed bool
 	if err := conn.Row(ctx, `select exists (select from pg_subscription where `+hasty+`)`, &needed); !needed || err != nil {
 		return err
@@ -104,7 +106,7 @@ func makeSubscriptionsWait(ctx context.Context, conn *pgnode.Session, log *slog.
 // raise returns the OIDs of those that it has changed, as a list for SQL.
 func raise(ctx context.Context, conn *pgnode.Session, first string) (ids string, err error) {
 	err = conn.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		sql := first + `with raised as (` + raiseSubscriptions + ` returning oid) select string_agg(oid::text, ',') from raised`
+		sql := first + `with raised as (` + RaiseSubscriptions + ` returning oid) select string_agg(oid::text, ',') from raised`
 		results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
 		if err == nil {
 			ids = string(results[len(results)-1].Rows[0][0])
@@ -112,22 +114,4 @@ func raise(ctx context.Context, conn *pgnode.Session, first string) (ids string,
 		return err
 	})
 	return ids, err
-}
-
-// subscriptionKeeper is the state of the work on subscriptions that Status starts.
-type subscriptionKeeper struct {
-	exist atomic.Bool
-	watch SubscriptionWatch
-
-	barrierFollows atomic.Bool            // this agent has promoted a server, or has found a primary
-	unhushed       atomic.Pointer[string] // the last instance for which that was begun
-}
-
-func (s *Server) tendSubscriptions(instance string, exist, standby bool) {
-	k := &s.subscriptions
-	k.exist.Store(exist)
-	if !standby {
-		s.resumeHush(instance)
-	}
-	k.watch.start(s.Admin, s.Opts.Log, func() bool { return !standby && k.exist.Load() && instance == s.Instance() }, false)
 }
