@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wait"
@@ -59,7 +59,7 @@ func (u unarchived) before(history cluster.History, segmentSize uint64) []string
 		}
 	}
 	for at, size := u.From, cluster.LSN(segmentSize); at+size <= history[last].Start; at += size {
-		files = append(files, postgres.ArchivedName(history, at, segmentSize))
+		files = append(files, wal.ArchivedName(history, at, segmentSize))
 	}
 	return files
 }

@@ -46,14 +46,14 @@ func (s *Server) writePageCheck(c pageCheck) error {
 
 // planPageCheck chooses the files before replay changes their times.
 func (l *ownLog) planPageCheck(ctx context.Context) error {
-	if !l.led {
+	if !l.Led {
 		return l.forgetTruncation() // a rewind leaves it
 	}
 	emptied, err := l.emptiedFiles(ctx)
 	if err != nil {
 		return err
 	}
-	return l.writePageCheck(pageCheck{PageSize: l.pageSize, Files: l.recentTables(), Emptied: emptied, Cut: loggate.LastTruncation(l.Opts.DataDir)})
+	return l.writePageCheck(pageCheck{PageSize: l.PageSize, Files: l.recentTables(), Emptied: emptied, Cut: loggate.LastTruncation(l.Opts.DataDir)})
 }
 
 func (s *Server) forgetTruncation() error {

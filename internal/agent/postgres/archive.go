@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -169,8 +170,8 @@ func (s *Server) keepArchive(ctx context.Context, status cluster.Status, instanc
 	err = errors.Join(s.followHeritage(), s.noteArchive(owed), s.saveHole(hole), s.saveMark(mark), s.keepLog(ctx, a))
 	if standby && a.mode == "always" && status.Streaming && k.noted < status.Flushed.Epoch {
 		k.noted = status.Flushed.Epoch
-		history, unread := s.readHistory(k.noted)
-		err = errors.Join(err, unread, s.offerHistories(max(lastForeign(history), lastSpared(history, mark)), k.noted, false))
+		history, unread := s.wal.ReadHistory(k.noted)
+		err = errors.Join(err, unread, s.offerHistories(max(wal.LastForeign(history), wal.LastSpared(history, mark)), k.noted, false))
 	}
 	if a.mode == "always" || !standby && a.mode != "off" {
 		err = errors.Join(err, s.watchArchiver(ctx, status.Flushed.Epoch, standby))
@@ -267,61 +268,32 @@ func (s *Server) setStatus(name, status string) error {
 	return err
 }
 
-func (s *Server) segmentName(history cluster.History, at cluster.LSN, a archiving) string {
-	return ArchivedName(history, at, a.segmentSize)
-}
-
-// ArchivedName is that of the file from which a restore along the history takes that place in the log.
-func ArchivedName(history cluster.History, at cluster.LSN, segmentSize uint64) string {
-	timeline, a := history[0].Epoch, archiving{segmentSize: segmentSize}
-	for _, fork := range history {
-		if a.floor(fork.Start) <= at {
-			timeline = fork.Epoch
-		}
-	}
-	return segmentName(timeline, uint64(at), segmentSize)
-}
-
 // isArchived must be asked only of a segment that is complete.
 func (s *Server) isArchived(name string) bool {
 	return pgnode.Exists(s.statusPath(name, done)) || !pgnode.Exists(s.DataPath("pg_wal", name))
 }
 
 func (s *Server) advanceMark(mark, flushed cluster.Position, a archiving) cluster.Position {
-	for mark.Epoch < flushed.Epoch && s.isArchived(filepath.Base(s.historyPath(mark.Epoch+1))) {
+	for mark.Epoch < flushed.Epoch && s.isArchived(filepath.Base(s.wal.HistoryPath(mark.Epoch+1))) {
 		mark.Epoch++
 	}
 	end := a.floor(flushed.LSN)
 	if missing := s.archive.backlog.missing; len(missing) > 0 {
 		end = missing[0].start
 	}
-	for mark.LSN < end && s.isArchived(s.segmentName(s.archive.history, mark.LSN, a)) {
+	for mark.LSN < end && s.isArchived(wal.ArchivedName(s.archive.history, mark.LSN, a.segmentSize)) {
 		mark.LSN += cluster.LSN(a.segmentSize)
 	}
 	return mark
 }
 
-// lastForeign returns the last timeline whose history file is not this cluster's to archive.
-// The archive may have the real one, where this cluster has a placeholder.
-func lastForeign(history cluster.History) uint64 { return max(1, history.FoundedOn()-1) }
-
-// lastSpared returns the last of the timelines that a founding has skipped whose history file the archive is known to have.
-func lastSpared(history cluster.History, mark cluster.Position) uint64 {
-	for i := len(history) - 1; i > 0; i-- {
-		if cluster.Founds(history[i-1].Epoch, history[i].Epoch) {
-			return min(mark.Epoch, history[i].Epoch-1)
-		}
-	}
-	return 0
-}
-
 // offerHistories includes the placeholders, since a restore looks for the latest timeline only up to the first that is missing.
 func (s *Server) offerHistories(after, last uint64, again bool) (err error) {
 	for timeline := after + 1; timeline <= last; timeline++ {
-		name := filepath.Base(s.historyPath(timeline))
-		switch text, unread := os.ReadFile(s.historyPath(timeline)); {
+		name := filepath.Base(s.wal.HistoryPath(timeline))
+		switch text, unread := os.ReadFile(s.wal.HistoryPath(timeline)); {
 		case errors.Is(unread, fs.ErrNotExist):
-		case bytes.HasSuffix(text, []byte(format1Reason)):
+		case bytes.HasSuffix(text, []byte(wal.Format1Reason)):
 			err = errors.Join(err, s.setStatus(name, done))
 		case again || !s.isArchived(name):
 			err = errors.Join(err, s.setStatus(name, ready))
@@ -333,13 +305,13 @@ func (s *Server) offerHistories(after, last uint64, again bool) (err error) {
 // takeOverArchive corrects a new primary's account of the earlier timelines, and returns the mark to go on from.
 func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster.Position, error) {
 	k := &s.archive
-	history, err := s.readHistory(flushed.Epoch)
-	names, listErr := s.walFiles()
+	history, err := s.wal.ReadHistory(flushed.Epoch)
+	names, listErr := s.wal.Files()
 	if err := cmp.Or(err, listErr); err != nil {
 		return k.mark, err
 	}
-	fork, oldest := a.floor(history[len(history)-1].Start), s.oldestKept()
-	mark := cluster.Position{Epoch: max(lastForeign(history), k.mark.Epoch), LSN: cmp.Or(k.mark.LSN, oldest)}
+	fork, oldest := a.floor(history[len(history)-1].Start), s.wal.OldestKept()
+	mark := cluster.Position{Epoch: max(wal.LastForeign(history), k.mark.Epoch), LSN: cmp.Or(k.mark.LSN, oldest)}
 	if mark.Epoch < flushed.Epoch { // or else only the agent is new
 		mark.LSN = min(mark.LSN, fork)
 	}
@@ -352,7 +324,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	}
 	owed, missing := map[string]bool{}, []segment{}
 	for at := mark.LSN; at < fork; at += cluster.LSN(a.segmentSize) {
-		name := s.segmentName(history, at, a)
+		name := wal.ArchivedName(history, at, a.segmentSize)
 		if owed[name] = true; !pgnode.Exists(s.DataPath("pg_wal", name)) {
 			missing = append(missing, segment{name, at, at + cluster.LSN(a.segmentSize)})
 		} else if distrust || k.mark.Epoch > 0 || !s.isArchived(name) { // but not what came with a copy
@@ -361,7 +333,7 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	}
 	// The rest is in the archive, or is what a timeline had after its end. A former primary may think otherwise.
 	for _, name := range names {
-		if distrust && len(name) == segmentNameLength && !owed[name] && timelineOf(name) < flushed.Epoch {
+		if distrust && len(name) == wal.SegmentNameLength && !owed[name] && wal.TimelineOf(name) < flushed.Epoch {
 			err = errors.Join(err, s.setStatus(name, done))
 		}
 	}
@@ -373,9 +345,4 @@ func (s *Server) takeOverArchive(flushed cluster.Position, a archiving) (cluster
 	}
 	k.history, k.refusals.wake = history, true
 	return mark, nil
-}
-
-func timelineOf(name string) (timeline uint64) {
-	_, _ = fmt.Sscanf(name, "%8X", &timeline) // zero if it is no file of the log
-	return timeline
 }

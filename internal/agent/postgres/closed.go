@@ -51,7 +51,7 @@ func (s *Server) settleClosed(ctx context.Context) (cluster.Settled, error) {
 			return cluster.Settled{}, err
 		}
 		at := cluster.Position{Epoch: after.Number("Min recovery ending loc's timeline"), LSN: end}
-		if _, err := s.capTornRecord(at, after.Number("Bytes per WAL segment")); err != nil {
+		if _, err := s.wal.CapTornRecord(at, after.Number("Bytes per WAL segment")); err != nil {
 			return cluster.Settled{}, err
 		}
 		if err := s.Start(ctx); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -42,7 +43,7 @@ type crashNote struct {
 func (s *Server) readCrash() (c crashNote, crashed bool) {
 	text, err := os.ReadFile(s.DataPath(crashFile))
 	if json.Unmarshal(text, &c) != nil {
-		c = crashNote{Redo: endless}
+		c = crashNote{Redo: wal.Endless}
 	}
 	return c, !errors.Is(err, fs.ErrNotExist)
 }
@@ -53,14 +54,14 @@ func (s *Server) writeCrash(c crashNote) error {
 }
 
 func (l *ownLog) crash() crashNote {
-	return crashNote{Epoch: l.history[len(l.history)-1].Epoch, Redo: l.written.Redo, Sizes: l.relationSizes()}
+	return crashNote{Epoch: l.History[len(l.History)-1].Epoch, Redo: l.Written.Redo, Sizes: l.relationSizes()}
 }
 
 // noteCrash comes before a start.
 func (l *ownLog) noteCrash() error {
 	l.compareWithKill()
 	whole, err := l.isWhole()
-	if err != nil || !l.led {
+	if err != nil || !l.Led {
 		return err
 	}
 	c := l.crash()
@@ -137,7 +138,7 @@ func (s *Server) Compare(ctx context.Context, upstream cluster.Upstream) (differ
 		if err != nil {
 			return "", err
 		}
-		if system = l.system; l.led {
+		if system = l.System; l.Led {
 			c, crashed = l.crash(), true
 		}
 	}

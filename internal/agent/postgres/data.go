@@ -94,7 +94,7 @@ func (s *Server) isContent(entry os.DirEntry) bool {
 		return false
 	}
 	if entry.Name() == "pg_wal" {
-		names, err := s.walFiles()
+		names, err := s.wal.Files()
 		return err != nil || slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" })
 	}
 	return entry.Name() != "lost+found"

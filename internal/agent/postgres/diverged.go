@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -15,17 +16,17 @@ const divergedDir = "holdfast_diverged"
 
 // leaves reports whether a file of the log is a segment that reaches beyond what the history has of its timeline.
 func leaves(name string, history cluster.History, segmentSize cluster.LSN) (start cluster.LSN, other bool) {
-	start, isSegment := segmentStart(name, segmentSize)
-	return start, isSegment && !history.Contains(cluster.Position{Epoch: timelineOf(name), LSN: start + segmentSize})
+	start, isSegment := wal.SegmentStart(name, segmentSize)
+	return start, isSegment && !history.Contains(cluster.Position{Epoch: wal.TimelineOf(name), LSN: start + segmentSize})
 }
 
 // keepDiverged moves such segments aside. Those of an earlier rebuild make room for them.
 func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) error {
-	names, _ := m.walFiles() // there may be no log
+	names, _ := m.wal.Files() // there may be no log
 	names = slices.DeleteFunc(names, func(name string) bool {
 		start, other := leaves(name, history, segmentSize)
 		if other {
-			_, other = m.readHeader(timelineOf(name), uint64(start), uint64(segmentSize)) // or else it is a spare
+			_, other = m.wal.ReadHeader(wal.TimelineOf(name), uint64(start), uint64(segmentSize)) // or else it is a spare
 		}
 		return !other
 	})
@@ -38,7 +39,7 @@ func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) 
 			return err
 		}
 	}
-	err := m.makeDir(dir)
+	err := m.MakeDir(dir)
 	for _, name := range names {
 		if kept := m.DataPath("pg_wal", divergedDir, name); err == nil && !pgnode.Exists(kept) {
 			err = errors.Join(os.Rename(m.DataPath("pg_wal", name), kept), m.setStatus(name, ""))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 )
 
 // TRUNCATE, DROP and a rewrite empty a relation's old file once their commit is flushed, and VACUUM once its own record is.
@@ -29,8 +30,8 @@ func (l *ownLog) emptiedFiles(ctx context.Context) ([]string, error) {
 	if len(emptied) == 0 {
 		return nil, nil
 	}
-	err := l.dump(ctx, l.written.Redo, endless, func(line []byte) bool {
-		if m := storagePattern.FindSubmatch(parseRecord(line).description); m != nil {
+	err := l.Dump(ctx, l.Written.Redo, wal.Endless, func(line []byte) bool {
+		if m := wal.StoragePattern.FindSubmatch(wal.ParseRecord(line).Description); m != nil {
 			delete(emptied, parseRelationFile(string(m[1])).relation)
 		}
 		return len(emptied) > 0

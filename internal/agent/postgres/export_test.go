@@ -30,8 +30,8 @@ func (s *Server) Own(path string) error { return s.Tools.Own(path) }
 
 func (s *Server) Write(path string, content []byte) error { return s.Tools.Write(path, content) }
 
-func (s *Server) Reaches(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
-	return s.reaches(ctx, timeline, segmentSize)
+func (s *Server) ReachesTimeline(ctx context.Context, timeline, segmentSize uint64) (bool, error) {
+	return s.wal.ReachesTimeline(ctx, timeline, segmentSize)
 }
 
 func (s *Server) BoundSlots(ctx context.Context) error { return s.boundSlots(ctx) }

@@ -221,7 +221,7 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *pgnode.Session) (name
 		return nil, nil
 	}
 	epoch, _ := s.Epochs()
-	history, err := s.readHistory(epoch)
+	history, err := s.wal.ReadHistory(epoch)
 	if err != nil || len(history) < 2 {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func (s *Server) checkTimeline(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name := filepath.Base(a.historyPath(timeline))
+	name := filepath.Base(a.wal.HistoryPath(timeline))
 	if restore == "" {
 		// An agent has run on that timeline, or the server has had its history from a primary or given it to the archive.
 		if mark, _ := a.readMark(); timeline <= max(mark.Epoch, 1) || pgnode.Exists(a.statusPath(name, done)) {
@@ -100,7 +100,7 @@ func (s *Server) checkTimeline(ctx context.Context) error {
 	}
 	_, _ = a.run(ctx, restore, name)                   // the database's own command may be outdated
 	text, _ := os.ReadFile(filepath.Join(a.dir, name)) // and the archive seldom has the file
-	if archived, _ := cluster.ParseHistory(text, timeline); a.isNamesake(timeline, archived) {
+	if archived, _ := cluster.ParseHistory(text, timeline); a.wal.IsNamesake(timeline, archived) {
 		return fmt.Errorf("%s is on timeline %d, and the archive has another of that number; restore the backup again and let the agent recover it, "+
 			"or name another archive and its restore_command in agent.settings", a.Opts.DataDir, timeline)
 	}
@@ -230,7 +230,7 @@ func (a *archiveAccess) lastTimeline(ctx context.Context, from, epoch uint64) (u
 		}
 	}
 	for last := from; last < epoch; last++ {
-		if found, err := a.run(ctx, a.restore, filepath.Base(a.historyPath(last+1))); !found {
+		if found, err := a.run(ctx, a.restore, filepath.Base(a.wal.HistoryPath(last+1))); !found {
 			return last, err
 		}
 	}

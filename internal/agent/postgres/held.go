@@ -19,6 +19,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -229,8 +230,8 @@ func (s *Server) sees(ctx context.Context, addr, path string) (seen bool, err er
 // checkNewTablespaces is for the log that a stopped server has. One that cannot be read is not replayed either.
 func (l *ownLog) checkNewTablespaces(ctx context.Context, from cluster.LSN) (shared error) {
 	links := l.links()
-	_ = l.dump(ctx, from, endless, func(line []byte) bool {
-		if m := createdLocation.FindSubmatch(parseRecord(line).description); m != nil {
+	_ = l.Dump(ctx, from, wal.Endless, func(line []byte) bool {
+		if m := createdLocation.FindSubmatch(wal.ParseRecord(line).Description); m != nil {
 			if place := string(m[1]); l.foreignEntry(place, leadsTo(links, place)) != "" {
 				shared = sharedError(place)
 			}

@@ -15,6 +15,7 @@ import (
 // offeredBy returns the timelines whose history files a new primary hands to its archiver, and the mark that it goes on from.
 func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uint64]string) (offered []uint64, mark uint64) {
 	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
+	s.wal.Node = s.Node
 	s.archive.known = marked
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -23,14 +24,14 @@ func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uin
 	}
 	must(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700))
 	for timeline, text := range texts {
-		must(os.WriteFile(s.historyPath(timeline), []byte(text), 0o600))
+		must(os.WriteFile(s.wal.HistoryPath(timeline), []byte(text), 0o600))
 	}
 	last := history[len(history)-1]
-	must(s.writeHistories(history, last.Epoch))
+	must(s.wal.WriteHistories(history, last.Epoch))
 	from, err := s.takeOverArchive(cluster.Position{Epoch: last.Epoch, LSN: last.Start}, archiving{mode: "on", segmentSize: 1 << 20})
 	must(err)
 	for timeline := range last.Epoch {
-		if pgnode.Exists(s.statusPath(filepath.Base(s.historyPath(timeline)), ready)) {
+		if pgnode.Exists(s.statusPath(filepath.Base(s.wal.HistoryPath(timeline)), ready)) {
 			offered = append(offered, timeline)
 		}
 	}
@@ -56,6 +57,7 @@ func TestAHistoryFileOfFormat1IsNotOfferedAgain(t *testing.T) {
 func TestAnOfferLeavesTheOperatorsMarkAlone(t *testing.T) {
 	const name = "00000003.history"
 	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
+	s.wal.Node = s.Node
 	s.archive.refusals.files = map[string]*refusal{name: {aside: true, disputed: true}}
 	if err := errors.Join(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700), s.setStatus(name, done), s.offerAgain(name)); err != nil {
 		t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 )
 
 // holeFile names the last segment that the archive lacks for good. The heartbeats take that to every server,
@@ -45,8 +46,8 @@ func (s *Server) reviewHole() error {
 		return nil
 	}
 	k.reviewedAt = time.Now()
-	place := func(name string) string { return name[min(len(name), 8):min(len(name), segmentNameLength)] }
-	names, err := s.walFiles()
+	place := func(name string) string { return name[min(len(name), 8):min(len(name), wal.SegmentNameLength)] }
+	names, err := s.wal.Files()
 	mends := func(name string) bool {
 		if !strings.HasSuffix(name, ".backup") || place(name) <= place(k.hole) {
 			return false

@@ -120,7 +120,7 @@ func checkRoom(parts []keptPart) error {
 }
 
 func (s *Server) copyPart(ctx context.Context, part keptPart) error {
-	if err := s.makeDir(part.Copy); err != nil {
+	if err := s.MakeDir(part.Copy); err != nil {
 		return err
 	}
 	dirs := []string{filepath.Dir(part.Copy), part.Copy}
@@ -130,10 +130,10 @@ func (s *Server) copyPart(ctx context.Context, part keptPart) error {
 		switch {
 		case strings.HasPrefix(info.Name(), stampPrefix):
 			dirs = append(dirs, to)
-			return errors.Join(s.makeDir(to), os.Chtimes(to, time.Time{}, info.ModTime()))
+			return errors.Join(s.MakeDir(to), os.Chtimes(to, time.Time{}, info.ModTime()))
 		case info.IsDir():
 			dirs = append(dirs, to)
-			return s.makeDir(to)
+			return s.MakeDir(to)
 		case info.Mode().IsRegular():
 			group.Go(func() error { return s.copyFile(from, to, info.Mode()) })
 		case info.Mode()&fs.ModeSymlink != 0:
@@ -203,7 +203,7 @@ func (s *Server) resolveKept(ctx context.Context) error {
 }
 
 func (s *Server) putBack(part keptPart) error {
-	if err := s.makeDir(part.Dir); err != nil {
+	if err := s.MakeDir(part.Dir); err != nil {
 		return err
 	}
 	present, err := part.names()

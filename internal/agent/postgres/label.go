@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -48,7 +49,7 @@ func controlLength(control []byte) int {
 }
 
 // label comes after the last file has been read. It returns the position up to which the server will take no connections.
-func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Position, err error) {
+func (m *mender) label(ctx context.Context, start wal.Checkpoint) (needs cluster.Position, err error) {
 	var control []byte
 	for attempt := 0; controlLength(control) == 0; attempt++ {
 		if attempt == 10 {
@@ -67,7 +68,7 @@ func (m *mender) label(ctx context.Context, start checkpoint) (needs cluster.Pos
 	binary.NativeEndian.PutUint32(control[mustReachOffset+8:], uint32(needs.Epoch))
 	binary.NativeEndian.PutUint32(control[length:], crc32.Checksum(control[:length], castagnoli))
 	label := fmt.Appendf(nil, "START WAL LOCATION: %s (file %s)\nCHECKPOINT LOCATION: %s\nBACKUP METHOD: streamed\nBACKUP FROM: standby\n",
-		start.Redo, filepath.Base(m.segmentPath(start.At.Epoch, start.Redo, m.src.segmentSize)), start.At.LSN)
+		start.Redo, filepath.Base(m.wal.SegmentPath(start.At.Epoch, start.Redo, m.src.segmentSize)), start.At.LSN)
 	if err := errors.Join(m.Tools.Write(m.DataPath("backup_label"), label), m.Tools.Write(m.DataPath(controlFile), control)); err != nil {
 		return needs, err
 	}

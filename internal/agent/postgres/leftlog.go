@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 )
 
 // Only a primary archives. Another server cannot do so in its place, since the crashed one may have had more in the same segment.
@@ -34,10 +35,10 @@ func (s *Server) checkLeftLog(ctx context.Context) error {
 	var commits, answered bool
 	l, err := s.readOwnLog(ctx, nil)
 	if err == nil {
-		err = l.dump(ctx, max(mark.LSN, l.oldestKept()), endless, func(line []byte) bool {
-			r := parseRecord(line)
-			commits = commits || r.decides() != 0
-			answered = r.at >= l.history[len(l.history)-1].Start && bytes.HasPrefix(r.description, lastWordsRecord)
+		err = l.Dump(ctx, max(mark.LSN, l.wal.OldestKept()), wal.Endless, func(line []byte) bool {
+			r := wal.ParseRecord(line)
+			commits = commits || r.Decides() != 0
+			answered = r.At >= l.History[len(l.History)-1].Start && bytes.HasPrefix(r.Description, lastWordsRecord)
 			return !answered
 		})
 	}

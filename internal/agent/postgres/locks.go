@@ -53,7 +53,7 @@ func (s *Server) tendLocks(ctx context.Context, status *cluster.Status, instance
 	if k.Gone() {
 		return nil
 	}
-	history, unread := s.readHistory(k.epoch)
+	history, unread := s.wal.ReadHistory(k.epoch)
 	if err := k.Update(ctx, unread != nil || status.Replayed > history[len(history)-1].Start, s.status.Row); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -70,9 +71,9 @@ type mender struct {
 }
 
 // mend compares every file. It takes progress.Start, and returns the checkpoint to replay from.
-func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
-	if err := m.src.flush(ctx, endless); err != nil {
-		return checkpoint{}, err
+func (m *mender) mend(ctx context.Context, own wal.Checkpoint) (wal.Checkpoint, error) {
+	if err := m.src.flush(ctx, wal.Endless); err != nil {
+		return wal.Checkpoint{}, err
 	}
 	start := m.src.written
 	// Pages from an earlier source may have the hints of commits that have been lost since.
@@ -116,45 +117,34 @@ func (m *mender) mend(ctx context.Context, own checkpoint) (checkpoint, error) {
 // emptyLog keeps the directory, which may be a link to another disk.
 func (s *Server) emptyLog() error {
 	kept := map[string]bool{}
-	names, _ := s.walFiles() // there may be no log
+	names, _ := s.wal.Files() // there may be no log
 	for _, name := range names {
 		kept[name] = !isLog(name)
 	}
-	if err := errors.Join(s.makeDir(s.LogDir()), s.keepOnly("pg_wal", kept)); err != nil {
+	if err := errors.Join(s.MakeDir(s.LogDir()), s.keepOnly("pg_wal", kept)); err != nil {
 		return err
 	}
-	return s.makeDir(s.DataPath("pg_wal", "archive_status"))
+	return s.MakeDir(s.DataPath("pg_wal", "archive_status"))
 }
 
 // sealMend leaves the log as pg_basebackup would.
 func (s *Server) sealMend() error {
-	names, err := s.walFiles()
+	names, err := s.wal.Files()
 	for _, name := range names {
 		if strings.HasSuffix(name, ".partial") {
 			err = errors.Join(err, os.Remove(s.DataPath("pg_wal", name)))
-		} else if len(name) == segmentNameLength || strings.HasSuffix(name, ".history") {
+		} else if len(name) == wal.SegmentNameLength || strings.HasSuffix(name, ".history") {
 			path := s.DataPath("pg_wal", name) // pg_receivewal has given it the source's mode
 			err = errors.Join(err, os.Chmod(path, s.Tools.FileMode(path)), s.setStatus(name, done))
 		}
 	}
 	if err == nil && s.Tools.Version >= firstWithSummaries {
-		err = s.makeDir(s.DataPath("pg_wal", "summaries"))
+		err = s.MakeDir(s.DataPath("pg_wal", "summaries"))
 	}
 	return errors.Join(err, pgnode.SyncDir(s.LogDir()))
 }
 
 const firstWithSummaries = 17
-
-func (s *Server) makeDir(path string) error {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		if err := errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700)); err != nil {
-			return err
-		}
-	} else if s.Tools.Owns(info) {
-		return os.Chmod(path, s.Tools.DirMode()|info.Mode()&os.ModeSetgid)
-	}
-	return errors.Join(s.Tools.Own(path), os.Chmod(path, s.Tools.DirMode()))
-}
 
 // keepOnly removes all else from one of the data directory's own.
 func (s *Server) keepOnly(dir string, wanted map[string]bool) error {
@@ -226,9 +216,9 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		case shared:
 			err = m.claimTablespace(ctx, conn, entry.Name, linked)
 		case notLink != nil && entry.Link != nil && filepath.IsAbs(*entry.Link):
-			err = errors.Join(m.makeDir(*entry.Link), os.RemoveAll(path), m.Tools.Link(*entry.Link, path))
+			err = errors.Join(m.MakeDir(*entry.Link), os.RemoveAll(path), m.Tools.Link(*entry.Link, path))
 		default:
-			err = m.makeDir(path)
+			err = m.MakeDir(path)
 		}
 		if err == nil {
 			below, err = m.matchDir(ctx, conn, entry.Name, notLink == nil || entry.Link == nil || !filepath.IsAbs(*entry.Link))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -60,19 +61,19 @@ const recentBytes = 2 << 30
 // a table that was being rewritten may be ahead of a sound log too, so this never keeps a server from starting.
 // It returns the files whose pages from beyond the fork prove nothing of the log, and which it may not name.
 func (l *ownLog) notePages(ctx context.Context, fork cluster.LSN) (others map[string]cluster.LSN) {
-	if fork == endless {
+	if fork == wal.Endless {
 		return nil
 	}
 	c, _ := l.readPageCheck()
 	if c.Ahead > fork {
-		l.reaches = max(l.reaches, c.Ahead)
+		l.Reaches = max(l.Reaches, c.Ahead)
 	}
-	if l.led || c.Files == nil {
+	if l.Led || c.Files == nil {
 		c.Files = l.recentTables()
 	}
-	logged, others := l.pagesBeyond(ctx, c.Files, l.pageSize, fork)
+	logged, others := l.pagesBeyond(ctx, c.Files, l.PageSize, fork)
 	for name, newest := range logged {
-		l.reaches = max(l.reaches, newest)
+		l.Reaches = max(l.Reaches, newest)
 		delete(others, name)
 	}
 	return others
@@ -105,7 +106,7 @@ func (l *ownLog) recentTables() (names []string) {
 	names = slices.SortedFunc(maps.Keys(files), func(a, b string) int { return files[b].ModTime().Compare(files[a].ModTime()) })
 	left, logged := int64(recentBytes), l.lastWrite()
 	for i, name := range names {
-		if left <= 0 && (!l.led || files[name].ModTime().Before(logged)) {
+		if left <= 0 && (!l.Led || files[name].ModTime().Before(logged)) {
 			return names[:i]
 		}
 		left -= files[name].Size()
@@ -118,9 +119,9 @@ func (l *ownLog) lastWrite() (last time.Time) {
 	if pgnode.Exists(l.stampPath(l.LogDir())) && l.stampOf(l.LogDir()) == 0 {
 		return last
 	}
-	names, _ := l.walFiles() // without a log, every file is later
+	names, _ := l.wal.Files() // without a log, every file is later
 	for _, name := range names {
-		if at := changedAt(l.DataPath("pg_wal", name)); len(name) == segmentNameLength && at.After(last) {
+		if at := changedAt(l.DataPath("pg_wal", name)); len(name) == wal.SegmentNameLength && at.After(last) {
 			last = at
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	switch timelines, err := s.historyFiles(); {
+	switch timelines, err := s.wal.HistoryFiles(); {
 	case err != nil:
 		return false, err
 	case mayFound(record) && s.mayAdopt():

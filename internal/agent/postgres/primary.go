@@ -35,7 +35,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	defer s.failover.promoting.Store(false)
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.writeHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
+	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.wal.WriteHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
 		return nil, err
 	}
 	if err := s.readyShelves(ctx); err != nil {
@@ -56,7 +56,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := cmp.Or(s.markStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err
 	}
-	history, err := s.readHistory(epoch)
+	history, err := s.wal.ReadHistory(epoch)
 	if err != nil {
 		return nil, fmt.Errorf("the server chose a timeline other than %d: %w", epoch, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -33,7 +34,7 @@ type progress struct {
 
 	Placed int64 `json:",omitempty"` // see placed
 	// Start, if known, is a checkpoint before which the files hold nothing but the history that it lies on.
-	Start checkpoint `json:",omitzero"`
+	Start wal.Checkpoint `json:",omitzero"`
 
 	// While patching: the history that the log is being put on, and where the log first left that.
 	History  cluster.History `json:",omitempty"`

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -120,7 +121,7 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 		return progress{ownOverrides: p.ownOverrides}, nil
 	case p.Stage == patching, !resumed && pgnode.Exists(s.DataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
-			p.Start = checkpoint{}
+			p.Start = wal.Checkpoint{}
 			s.Opts.Log.Warn("the server cannot be rewound, so every file is compared with the source's", "error", err)
 		}
 	}
@@ -158,7 +159,7 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 			p.Needs, err = m.src.reached(ctx)
 		}
 	} else {
-		var start checkpoint
+		var start wal.Checkpoint
 		if start, err = m.mend(ctx, before.Start); err == nil {
 			m.report("the files equal the source's", began)
 			p.Needs, err = m.label(ctx, start)
@@ -183,16 +184,16 @@ func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) erro
 	if err := m.keepDiverged(history, segmentSize); err != nil {
 		return err
 	}
-	names, err := m.walFiles()
+	names, err := m.wal.Files()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
 		_, other := leaves(name, history, segmentSize)
 		if filepath.Ext(name) == ".history" {
-			own, _ := m.readHistory(timelineOf(name)) // one that cannot be read is replaced
-			i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == timelineOf(name) })
-			isPlaceholder := len(own) == 1 && i < 0 && timelineOf(name) < history[len(history)-1].Epoch
+			own, _ := m.wal.ReadHistory(wal.TimelineOf(name)) // one that cannot be read is replaced
+			i := slices.IndexFunc(history, func(f cluster.Fork) bool { return f.Epoch == wal.TimelineOf(name) })
+			isPlaceholder := len(own) == 1 && i < 0 && wal.TimelineOf(name) < history[len(history)-1].Epoch
 			other = !isPlaceholder && (i < 0 || !slices.Equal(own, history[:i+1]))
 		}
 		if other || strings.HasPrefix(name, "xlogtemp.") {
@@ -211,7 +212,7 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 	if err := m.restoreOverrides(p.ownOverrides); err != nil {
 		return err
 	}
-	if err := m.writeHistories(history, m.src.upstream.Epoch); err != nil {
+	if err := m.wal.WriteHistories(history, m.src.upstream.Epoch); err != nil {
 		return err
 	}
 	from, err := m.replayStart(ctx)

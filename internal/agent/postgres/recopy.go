@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -42,34 +43,34 @@ func (c fileCopy) moves() bool { return strings.HasSuffix(c.to, "/"+c.database) 
 // checkCopies fails if the log from there copies a directory, and then changes the original.
 // The files have no change from reaches on, except that replay drops a directory without noting how far it has come.
 func (l *ownLog) checkCopies(ctx context.Context, from, reaches cluster.LSN) error {
-	first := endless
-	if err := l.dump(ctx, from, endless, func(line []byte) bool {
-		if r := parseRecord(line); copyPattern.Match(r.description) {
-			first = r.at
+	first := wal.Endless
+	if err := l.Dump(ctx, from, wal.Endless, func(line []byte) bool {
+		if r := wal.ParseRecord(line); copyPattern.Match(r.Description) {
+			first = r.At
 		}
-		return first == endless
-	}, "--rmgr=Database"); err != nil || first == endless {
+		return first == wal.Endless
+	}, "--rmgr=Database"); err != nil || first == wal.Endless {
 		return err
 	}
 	l.copies.owed.Store(true)
 	var copies []*fileCopy
-	err := l.dump(ctx, first, endless, func(line []byte) bool {
-		r := parseRecord(line)
+	err := l.Dump(ctx, first, wal.Endless, func(line []byte) bool {
+		r := wal.ParseRecord(line)
 		var dropped []string
-		if bytes.HasPrefix(r.description, []byte("DROP ")) && r.kind == "Database" {
-			dropped = strings.Fields(string(r.description))
+		if bytes.HasPrefix(r.Description, []byte("DROP ")) && r.Kind == "Database" {
+			dropped = strings.Fields(string(r.Description))
 		}
 		copies = slices.DeleteFunc(copies, func(c *fileCopy) bool { return slices.Contains(dropped, c.to) })
-		changed, decided := r.databases(line), r.decides()
+		changed, decided := databasesOf(r, line), r.Decides()
 		for _, c := range copies {
 			if c.awaits == decided {
 				c.awaits = 0
 			}
-			c.passed = c.passed || r.at < reaches
-			c.spoilt = c.spoilt || c.passed && slices.Contains(dropped, c.from) || r.at < reaches && !c.moves() && slices.Contains(changed, c.database)
+			c.passed = c.passed || r.At < reaches
+			c.spoilt = c.spoilt || c.passed && slices.Contains(dropped, c.from) || r.At < reaches && !c.moves() && slices.Contains(changed, c.database)
 		}
-		if m := copyPattern.FindSubmatch(r.description); m != nil && r.kind == "Database" {
-			copies = append(copies, &fileCopy{from: string(m[1]), database: string(m[2]), to: string(m[3]), awaits: r.xid})
+		if m := copyPattern.FindSubmatch(r.Description); m != nil && r.Kind == "Database" {
+			copies = append(copies, &fileCopy{from: string(m[1]), database: string(m[2]), to: string(m[3]), awaits: r.XID})
 		}
 		return true
 	})
@@ -81,12 +82,12 @@ func (l *ownLog) checkCopies(ctx context.Context, from, reaches cluster.LSN) err
 	return err
 }
 
-// databases lists those whose files the record changes.
-func (r record) databases(line []byte) (changed []string) {
-	if m := storagePattern.FindSubmatch(r.description); m != nil && r.kind == "Storage" {
+// databasesOf lists those whose files the record changes.
+func databasesOf(r wal.Record, line []byte) (changed []string) {
+	if m := wal.StoragePattern.FindSubmatch(r.Description); m != nil && r.Kind == "Storage" {
 		changed = append(changed, path.Dir(parseRelationFile(string(m[1])).relation))
 	}
-	for _, m := range pagePattern.FindAllSubmatch(line, -1) {
+	for _, m := range wal.PagePattern.FindAllSubmatch(line, -1) {
 		changed = append(changed, path.Dir(string(m[1])))
 	}
 	return changed
@@ -107,15 +108,15 @@ func (s *Server) checkRestart(ctx context.Context) error {
 	if err != nil {
 		return ctx.Err() // the start will say what is wrong
 	}
-	if err := cmp.Or(l.noteCrash(), l.planPageCheck(ctx), l.checkNewTablespaces(ctx, l.written.Redo)); err != nil {
+	if err := cmp.Or(l.noteCrash(), l.planPageCheck(ctx), l.checkNewTablespaces(ctx, l.Written.Redo)); err != nil {
 		return err
 	}
 	// Only a standby notes how far its files have come.
 	control, _ := s.ControlData(ctx) // it has just been read
 	if state := control["Database cluster state"]; state != "in archive recovery" && state != "shut down in recovery" {
-		l.reaches = endless
+		l.Reaches = wal.Endless
 	}
-	if err := l.checkCopies(ctx, l.written.Redo, l.reaches); errors.Is(err, errRecopy) {
+	if err := l.checkCopies(ctx, l.Written.Redo, l.Reaches); errors.Is(err, errRecopy) {
 		return l.withEnd(ctx, err)
 	}
 	return ctx.Err() // likewise
@@ -124,20 +125,20 @@ func (s *Server) checkRestart(ctx context.Context) error {
 // withEnd adds where the log ends to the reason why it is not replayed, so that the node can still vote.
 func (l *ownLog) withEnd(ctx context.Context, why error) error {
 	var last cluster.LSN
-	if err := l.dump(ctx, l.written.Redo, endless, func(line []byte) bool {
-		last = max(last, parseRecord(line).at)
+	if err := l.Dump(ctx, l.Written.Redo, wal.Endless, func(line []byte) bool {
+		last = max(last, wal.ParseRecord(line).At)
 		return true
 	}); err != nil {
 		return why
 	}
-	if whole, _ := l.endsBefore(l.gapAfter(last)); !whole || last < l.written.At.LSN {
+	if whole, _ := l.EndsBefore(l.GapAfter(last)); !whole || last < l.Written.At.LSN {
 		return why
 	}
-	end := cluster.Position{Epoch: l.history[len(l.history)-1].Epoch, LSN: last + 1}
-	if l.reaches != endless {
-		end.LSN = max(end.LSN, l.reaches)
+	end := cluster.Position{Epoch: l.History[len(l.History)-1].Epoch, LSN: last + 1}
+	if l.Reaches != wal.Endless {
+		end.LSN = max(end.LSN, l.Reaches)
 	}
-	return cluster.SoundLogError{Err: why, System: l.system, End: end}
+	return cluster.SoundLogError{Err: why, System: l.System, End: end}
 }
 
 // replayStart is where a rebuilt server will begin.
@@ -155,7 +156,7 @@ func (m *mender) replayStart(ctx context.Context) (cluster.LSN, error) {
 
 // checkReplay is checkCopies for a rebuild, which then has to begin again from a later checkpoint.
 func (m *mender) checkReplay(ctx context.Context, from cluster.LSN, p progress) error {
-	err := m.log().checkCopies(ctx, from, endless)
+	err := m.log().checkCopies(ctx, from, wal.Endless)
 	if errors.Is(err, errRecopy) {
 		return errors.Join(err, m.writeProgress(progress{ownOverrides: p.ownOverrides}))
 	}

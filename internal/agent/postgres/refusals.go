@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 )
 
 // A file of an earlier timeline may have been archived by that timeline's primary, in its last moments.
@@ -63,7 +64,7 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 
 	news := failures != r.failures && failing
 	if r.failures = failures; news && pgnode.Exists(s.statusPath(failed, ready)) {
-		if timelineOf(failed) < epoch {
+		if wal.TimelineOf(failed) < epoch {
 			err = s.setAside(failed, successes)
 		} else {
 			for _, file := range r.files { // the archive itself is failing
@@ -99,7 +100,7 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 		err = errors.Join(err, k.conn.Exec(ctx, "select pg_logical_emit_message(false, 'holdfast', ''), pg_switch_wal()"))
 	}
 	// A signal also cuts short the pauses between its attempts at a file that it has been spared.
-	if hurry := news && timelineOf(failed) < epoch; r.wake || hurry {
+	if hurry := news && wal.TimelineOf(failed) < epoch; r.wake || hurry {
 		r.wake = false
 		_ = syscall.Kill(archiver, syscall.SIGUSR1) // it may have ended
 	}

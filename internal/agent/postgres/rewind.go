@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -71,13 +72,13 @@ func parseRelationFile(name string) relationFile {
 	if m == nil {
 		return relationFile{}
 	}
-	return relationFile{cmp.Or(m[1], "0") + "/" + m[2], m[3] == "", number([]byte(m[4]))}
+	return relationFile{cmp.Or(m[1], "0") + "/" + m[2], m[3] == "", wal.Number([]byte(m[4]))}
 }
 
 // rewind puts the files right, as far as replay from p.Start will not.
 func (m *mender) rewind(ctx context.Context, p *progress) error {
 	// The source's files lack what is still in its buffers. Only the log since its own checkpoint has that.
-	_, kept := m.log().segment(m.src.written.Redo)
+	_, kept := m.log().Segment(m.src.written.Redo)
 	if behind := p.Start.Redo - min(p.Start.Redo, m.src.written.Redo); m.src.standby && behind > 0 && (behind > extraReplay || !kept) {
 		if err := m.src.flush(ctx, p.Start.Redo); err != nil {
 			return err
@@ -112,7 +113,7 @@ func (m *mender) rewind(ctx context.Context, p *progress) error {
 
 // log is this server's, as far as it lies on the source's history.
 func (m *mender) log() *ownLog {
-	return &ownLog{Server: m.Server, history: m.src.upstream.History, segmentSize: cluster.LSN(m.src.segmentSize)}
+	return &ownLog{m.Server, &wal.Log{Dir: &m.wal, History: m.src.upstream.History, SegmentSize: cluster.LSN(m.src.segmentSize)}}
 }
 
 // fetchLog takes the history's segments from the fork's on, of which the last is unfinished. Streaming would
@@ -120,9 +121,9 @@ func (m *mender) log() *ownLog {
 func (m *mender) fetchLog(ctx context.Context, from cluster.LSN) error {
 	end, err := m.src.reached(ctx)
 	own := m.log()
-	for at := from - from%own.segmentSize; err == nil && at < end.LSN; at += own.segmentSize {
-		path, has := own.segment(at)
-		if _, finished := own.segment(at + own.segmentSize); has && finished {
+	for at := from - from%own.SegmentSize; err == nil && at < end.LSN; at += own.SegmentSize {
+		path, has := own.Segment(at)
+		if _, finished := own.Segment(at + own.SegmentSize); has && finished {
 			continue
 		}
 		var content []byte

@@ -23,6 +23,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -30,6 +31,7 @@ import (
 // Server implements engine.Engine.
 type Server struct {
 	*pgnode.Node
+	wal wal.Dir
 
 	// Each has one user at a time. Status has its own, so that it never waits for an op.
 	ops, status pgnode.Session
@@ -87,7 +89,7 @@ func New(opts engine.Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Node: node}
+	s := &Server{Node: node, wal: wal.Dir{Node: node}}
 	s.ops.Config, s.status.Config, s.archive.conn.Config = s.Login, s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
@@ -140,7 +142,7 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 		s.holdReplay()
 	}
 	if found.Primary {
-		timelines, err := s.historyFiles()
+		timelines, err := s.wal.HistoryFiles()
 		if err != nil || len(timelines) == 0 {
 			return found, err
 		}
@@ -164,7 +166,7 @@ func (s *Server) Start(ctx context.Context) error {
 		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.markSlots()))
 	}
 	if err == nil {
-		err = s.dropUnreachedTimelines(ctx)
+		err = s.wal.DropUnreachedTimelines(ctx)
 	}
 	if err == nil {
 		err = s.checkRestart(ctx)

@@ -21,6 +21,7 @@ import (
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/subscription"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/probe"
 )
@@ -235,7 +236,7 @@ var followedEpoch = regexp.MustCompile(`(?m)^primary_conninfo = .* application_n
 func (s *Server) toldToFollow() uint64 {
 	text, _ := os.ReadFile(s.ServerPath("role.conf")) // without it, the server follows nobody
 	if match := followedEpoch.FindSubmatch(text); match != nil {
-		return uint64(number(match[1]))
+		return uint64(wal.Number(match[1]))
 	}
 	return 0
 }

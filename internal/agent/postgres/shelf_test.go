@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -44,7 +45,7 @@ func TestAShutdownCheckpointIsFoundAcrossPagesAndSegments(t *testing.T) {
 					end = edge + header + copy(log[edge+header:], rest)
 				}
 				for at := segmentSize; at < len(log); at += segmentSize {
-					if err := os.WriteFile(filepath.Join(s.LogDir(), segmentName(2, uint64(at), segmentSize)), log[at:at+segmentSize], 0o600); err != nil {
+					if err := os.WriteFile(filepath.Join(s.LogDir(), wal.SegmentName(2, uint64(at), segmentSize)), log[at:at+segmentSize], 0o600); err != nil {
 						t.Fatal(err)
 					}
 				}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -39,7 +40,7 @@ func (s *Server) lastOfLog(end cluster.Position) (tail []byte) {
 		if page%s.segmentSize == 0 {
 			from = page + segmentHeader
 		}
-		file, err := os.Open(filepath.Join(s.LogDir(), segmentName(end.Epoch, page, s.segmentSize)))
+		file, err := os.Open(filepath.Join(s.LogDir(), wal.SegmentName(end.Epoch, page, s.segmentSize)))
 		if err != nil {
 			return tail
 		}

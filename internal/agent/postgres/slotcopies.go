@@ -215,7 +215,7 @@ func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, sta
 
 // withinLog leaves out the slots whose log this node lacks.
 func (s *Server) withinLog(originals []original) []original {
-	oldest := s.oldestKept()
+	oldest := s.wal.OldestKept()
 	return slices.DeleteFunc(slices.Clone(originals), func(slot original) bool { return slot.Restart < oldest })
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -26,17 +27,6 @@ const (
 	// sourceLag is how many bytes of log a standby may have left to replay.
 	sourceLag = 64 << 20
 )
-
-// checkpoint is a place from which a server can replay.
-type checkpoint struct {
-	At   cluster.Position // of its record
-	Redo cluster.LSN
-	// NextXID, if known, and all later transactions have written nothing before Redo.
-	NextXID uint32 `json:",omitempty"`
-}
-
-// precedes reports whether replay from here brings all that the transaction wrote.
-func (c checkpoint) precedes(xid uint32) bool { return c.NextXID != 0 && int32(xid-c.NextXID) >= 0 }
 
 // layout is what all copies of a database share.
 type layout struct {
@@ -57,8 +47,8 @@ type source struct {
 	checksums string // data_checksums, in which nodes can differ
 	standby   bool
 	caughtUp  bool
-	written   checkpoint  // its files have all that came before
-	replayed  cluster.LSN // standby only: they have nothing from beyond
+	written   wal.Checkpoint // its files have all that came before
+	replayed  cluster.LSN    // standby only: they have nothing from beyond
 }
 
 // A standby is given a name with an epoch only once its log has been shown to lead there. It has reached that epoch when it is past the fork.
@@ -138,7 +128,7 @@ func (src *source) read(ctx context.Context, name string, length uint64) (conten
 
 // segmentAt names the source's file for that place in the log.
 func (s *Server) segmentAt(src *source, at cluster.LSN) string {
-	return "pg_wal/" + s.segmentName(src.upstream.History, at, archiving{segmentSize: src.segmentSize})
+	return "pg_wal/" + wal.ArchivedName(src.upstream.History, at, src.segmentSize)
 }
 
 // streamsItsLog reports whether a copy of the source can stream all the log that it needs. That opens the segment of each fork
@@ -147,12 +137,12 @@ func (s *Server) streamsItsLog(ctx context.Context, src *source) (bool, error) {
 	if !src.standby || src.written.At.Epoch == src.upstream.Epoch {
 		return true, nil
 	}
-	if err := src.flush(ctx, endless); err != nil {
+	if err := src.flush(ctx, wal.Endless); err != nil {
 		return false, err
 	}
 	for _, fork := range src.upstream.History {
 		if fork.Epoch > src.written.At.Epoch {
-			name := "pg_wal/" + filepath.Base(s.segmentPath(fork.Epoch, fork.Start, src.segmentSize))
+			name := "pg_wal/" + filepath.Base(s.wal.SegmentPath(fork.Epoch, fork.Start, src.segmentSize))
 			if head, err := src.read(ctx, name, 1); head == nil {
 				return false, err
 			}

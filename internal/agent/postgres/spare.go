@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -38,10 +39,10 @@ func (s *Server) carrySpares(end cluster.Position, fork cluster.LSN, epoch uint6
 		// A page counts as log only at the address in its header, which is never past its file's name.
 		// So a later name is safe, and saves a read from the disk.
 		to := max(next, file.start+size)
-		if next == first && file.name == segmentName(end.Epoch, first, size) && !s.isWritten(end.Epoch, first) {
+		if next == first && file.name == wal.SegmentName(end.Epoch, first, size) && !s.isWritten(end.Epoch, first) {
 			to = first // which is needed soonest
 		}
-		path := s.segmentPath(epoch, cluster.LSN(to), size)
+		path := s.wal.SegmentPath(epoch, cluster.LSN(to), size)
 		if next = to + size; pgnode.Exists(path) {
 			continue
 		}
@@ -62,15 +63,15 @@ func (s *Server) Expect(epoch uint64, fork cluster.LSN) {
 }
 
 func (s *Server) isWritten(timeline, start uint64) bool {
-	_, written := s.readHeader(timeline, start, s.segmentSize)
+	_, written := s.wal.ReadHeader(timeline, start, s.segmentSize)
 	return written
 }
 
 // sparesFrom lists, in the log's order, what the change to that epoch would remove.
 func (s *Server) sparesFrom(first, epoch uint64) (spares []spare) {
-	names, _ := s.walFiles() // the server would fail likewise, and say why
+	names, _ := s.wal.Files() // the server would fail likewise, and say why
 	for _, name := range names {
-		if len(name) != segmentNameLength {
+		if len(name) != wal.SegmentNameLength {
 			continue
 		}
 		timeline, timelineErr := strconv.ParseUint(name[:8], 16, 32)

@@ -42,7 +42,7 @@ func (s *Server) settleFully(ctx context.Context, patient bool) (cluster.Settled
 		return s.settleClosed(ctx)
 	}
 	settled, err := s.settleAt(ctx, patient)
-	if err != nil || !pgnode.Exists(s.historyPath(settled.Position.Epoch+1)) {
+	if err != nil || !pgnode.Exists(s.wal.HistoryPath(settled.Position.Epoch+1)) {
 		return settled, err
 	}
 	// The server aims at an epoch whose fork it has not reached, and only a
@@ -91,7 +91,7 @@ func (s *Server) settleAt(ctx context.Context, patient bool) (cluster.Settled, e
 	if err := s.ops.Row(ctx, "select pg_size_bytes(current_setting('wal_segment_size'))", &s.segmentSize); err != nil {
 		return cluster.Settled{}, err
 	}
-	capped, err := s.capTornRecord(at, s.segmentSize)
+	capped, err := s.wal.CapTornRecord(at, s.segmentSize)
 	if capped && err == nil {
 		_, err = s.awaitEndOfLog(ctx, patient) // lets the server find the cap
 	}
@@ -192,7 +192,7 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	}
 	_ = s.dropTwinSlots(ctx, upstream.Name) // the quorum must not wait for that; doChores tries again, and reports
 	settled := s.settled
-	if settled != nil && s.isNamesake(settled.Epoch, upstream.History) {
+	if settled != nil && s.wal.IsNamesake(settled.Epoch, upstream.History) {
 		return fmt.Errorf("its timeline %d is not that epoch's", settled.Epoch)
 	}
 	s.settled = nil
@@ -201,12 +201,12 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	if forks && s.carriedTo != upstream.Epoch {
 		s.carried = s.carrySpares(*settled, upstream.History[len(upstream.History)-1].Start, upstream.Epoch)
 	}
-	if s.carriedTo = 0; forks && s.carried && pgnode.Exists(s.historyPath(upstream.Epoch)) { // otherwise writing that file does it
+	if s.carriedTo = 0; forks && s.carried && pgnode.Exists(s.wal.HistoryPath(upstream.Epoch)) { // otherwise writing that file does it
 		if err := pgnode.SyncDir(s.DataPath("pg_wal")); err != nil {
 			return err
 		}
 	}
-	if err := s.writeHistories(upstream.History, upstream.Epoch); err != nil {
+	if err := s.wal.WriteHistories(upstream.History, upstream.Epoch); err != nil {
 		return err
 	}
 	if forks && s.startup != 0 {

@@ -93,14 +93,14 @@ func (s *Server) checkConsistent(ctx context.Context) error {
 		return errLogEnds
 	}
 	timeline, segmentSize := control.Number("Min recovery ending loc's timeline"), control.Number("Bytes per WAL segment")
-	if history, err := s.readHistory(timeline); err == nil { // the first timeline has none
+	if history, err := s.wal.ReadHistory(timeline); err == nil { // the first timeline has none
 		from = max(from, history[len(history)-1].Start)
 	}
 	if from >= end {
 		return nil
 	}
 	_, err = engine.Output(s.Tools.Command(ctx, "pg_waldump", "--quiet", "-s", from.String(), "-e", end.String(),
-		s.segmentPath(timeline, from, segmentSize), s.segmentPath(timeline, end-1, segmentSize)))
+		s.wal.SegmentPath(timeline, from, segmentSize), s.wal.SegmentPath(timeline, end-1, segmentSize)))
 	if pgnode.Refused(err) {
 		return fmt.Errorf("%w: %w", errLogEnds, err)
 	}

@@ -142,7 +142,7 @@ func (s *Server) guardOverrides() error {
 
 // doChores runs beside Status, so that a slow disk does not pass for a dead server.
 func (s *Server) doChores(paused bool) {
-	oldest := s.oldestKept()
+	oldest := s.wal.OldestKept()
 	s.mu.Lock()
 	s.oldest = oldest
 	s.mu.Unlock()

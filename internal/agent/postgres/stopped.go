@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 )
 
 // An agent stops its server as a crash would. But it can then note the state of the log, so that
@@ -26,7 +27,7 @@ func (s *Server) logState() ([]byte, error) {
 	}
 	digest := sha256.New()
 	for _, entry := range entries {
-		if len(entry.Name()) != segmentNameLength {
+		if len(entry.Name()) != wal.SegmentNameLength {
 			continue
 		}
 		info, err := entry.Info()
@@ -80,7 +81,7 @@ func (s *Server) compareWithKill() {
 // agesWithTables reports whether the log is on one file system with all tables, so that a loss of power or
 // a snapshot leaves them of one age, and whether its last segment is the server's own and no copy.
 func (l *ownLog) agesWithTables() bool {
-	path, written := l.segment(l.gapAfter(l.written.Redo) - l.segmentSize)
+	path, written := l.Segment(l.GapAfter(l.Written.Redo) - l.SegmentSize)
 	var last unix.Stat_t
 	// A copy either gives the stamp a new time, or sets the segment's back.
 	if !written || l.stampOf(l.LogDir()) == 0 || unix.Stat(path, &last) != nil || last.Ctim != last.Mtim {
@@ -97,7 +98,7 @@ func (l *ownLog) agesWithTables() bool {
 func (l *ownLog) isWhole() (bool, error) {
 	left, err := os.ReadFile(l.DataPath(stopFile))
 	if os.IsNotExist(err) {
-		return l.led && l.slotsWith("state") != nil && l.agesWithTables(), nil
+		return l.Led && l.slotsWith("state") != nil && l.agesWithTables(), nil
 	} else if err != nil {
 		return false, err
 	}

@@ -166,7 +166,7 @@ func (m *mender) claimTablespace(ctx context.Context, conn *pgx.Conn, dir string
 		return errors.Join(fmt.Errorf("%s has files that are not known to be this node's; empty it", place), os.Remove(filepath.Dir(path)))
 	}
 	probe := filepath.Join(dir, stampPrefix+rand.Text())
-	if err := errors.Join(m.makeDir(path), os.Mkdir(m.DataPath(probe), 0o700)); err != nil {
+	if err := errors.Join(m.MakeDir(path), os.Mkdir(m.DataPath(probe), 0o700)); err != nil {
 		return err
 	}
 	var shared bool

@@ -27,13 +27,13 @@ func TestEmptySegmentsDoNotHideWhetherTheLogReachesAFork(t *testing.T) {
 		for i := range 30 { // so many that one is likely to be listed first
 			testkit.Must(t, a.Write(a.DataPath(fmt.Sprintf("pg_wal/0000000200000001%08X", i)), make([]byte, 8192)))
 		}
-		if reached, err := a.Reaches(a.ctx, 2, size); !reached || err != nil {
+		if reached, err := a.ReachesTimeline(a.ctx, 2, size); !reached || err != nil {
 			t.Errorf("beside empty segments: %v, %v", reached, err)
 		}
 		for _, path := range written {
 			testkit.Must(t, a.Write(path, make([]byte, size)))
 		}
-		if reached, err := a.Reaches(a.ctx, 2, size); reached || err != nil {
+		if reached, err := a.ReachesTimeline(a.ctx, 2, size); reached || err != nil {
 			t.Errorf("with the fork's own segment empty: %v, %v", reached, err)
 		}
 	})

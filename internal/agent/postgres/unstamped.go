@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -61,40 +62,40 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 	forget := func(gone func(database string) bool) {
 		maps.DeleteFunc(stale, func(relation string, _ bool) bool { return gone(filepath.Dir(relation)) })
 	}
-	if err := l.dump(ctx, max(cluster.LSN(stamped), l.oldestKept()), endless, func(line []byte) bool {
-		r := parseRecord(line)
+	if err := l.Dump(ctx, max(cluster.LSN(stamped), l.wal.OldestKept()), wal.Endless, func(line []byte) bool {
+		r := wal.ParseRecord(line)
 		if oid := s.beingDropped(r, line, pageSize); oid != "" {
 			forget(func(database string) bool { return filepath.Base(database) == oid })
 		}
-		switch r.kind {
+		switch r.Kind {
 		case "Heap", "Heap2", "Btree":
 			m := firstPagePattern.FindStringSubmatch(string(line))
 			// The other records of Heap2 may leave a page's position as it is.
-			if m == nil || dirs[m[1]] == "" || r.at >= l.written.Redo || r.kind == "Heap2" && !bytes.HasPrefix(r.description, []byte("MULTI_INSERT")) {
+			if m == nil || dirs[m[1]] == "" || r.At >= l.Written.Redo || r.Kind == "Heap2" && !bytes.HasPrefix(r.Description, []byte("MULTI_INSERT")) {
 				break
 			}
-			path, page := filepath.Join(dirs[m[1]], m[2], m[3]), number([]byte(m[4]))
+			path, page := filepath.Join(dirs[m[1]], m[2], m[3]), wal.Number([]byte(m[4]))
 			if page >= pagesInFile {
 				path += fmt.Sprintf(".%d", page/pagesInFile)
 			}
-			if lastChange(path, page%pagesInFile*pageSize) <= r.at {
+			if lastChange(path, page%pagesInFile*pageSize) <= r.At {
 				stale[strings.Join(m[1:4], "/")] = true
 			}
 		case "Storage", "Transaction": // the file has been cut or dropped since
-			for _, m := range pathPattern.FindAllStringSubmatch(string(r.description), -1) {
+			for _, m := range pathPattern.FindAllStringSubmatch(string(r.Description), -1) {
 				delete(stale, m[1]+"/"+m[2])
 			}
 		case "Database":
-			dropped := strings.Fields(string(r.description))
+			dropped := strings.Fields(string(r.Description))
 			forget(func(database string) bool {
 				return len(dropped) > 0 && dropped[0] == "DROP" && slices.Contains(dropped, database)
 			})
 			// A move removes the original before it logs that.
-			if m := copyPattern.FindStringSubmatch(string(r.description)); m != nil && (fileCopy{database: m[2], to: m[3]}).moves() {
+			if m := copyPattern.FindStringSubmatch(string(r.Description)); m != nil && (fileCopy{database: m[2], to: m[3]}).moves() {
 				forget(func(database string) bool { return database == m[1] })
 			}
 		}
-		return r.at < l.written.Redo || len(stale) > 0
+		return r.At < l.Written.Redo || len(stale) > 0
 	}); err != nil || len(stale) == 0 {
 		return ctx.Err()
 	}
@@ -104,9 +105,9 @@ func (s *Server) checkUnstamped(ctx context.Context) error {
 
 // beingDropped returns the OID of the database that this record marks invalid, if any. DROP DATABASE then discards
 // its pages, makes a checkpoint and removes its files, and logs that only at the end. The record does not name it, but the row does.
-func (s *Server) beingDropped(r record, line []byte, pageSize int64) string {
+func (s *Server) beingDropped(r wal.Record, line []byte, pageSize int64) string {
 	const pageHeader, itemSize, itemOffset, headerLength, connLimit, invalid = 24, 4, 1<<15 - 1, 22, 80, -2
-	if r.kind != "Heap" || !bytes.HasPrefix(r.description, []byte("INPLACE")) {
+	if r.Kind != "Heap" || !bytes.HasPrefix(r.Description, []byte("INPLACE")) {
 		return ""
 	}
 	m := sharedRowPattern.FindSubmatch(line)
@@ -115,12 +116,12 @@ func (s *Server) beingDropped(r record, line []byte, pageSize int64) string {
 	}
 	catalog, _ := os.ReadFile(s.DataPath("global", string(m[2]))) // one that is missing shows nothing
 	at := func(offset int64) uint32 {
-		if offset += number(m[3]) * pageSize; offset+4 <= int64(len(catalog)) {
+		if offset += wal.Number(m[3]) * pageSize; offset+4 <= int64(len(catalog)) {
 			return binary.NativeEndian.Uint32(catalog[offset:])
 		}
 		return 0
 	}
-	row := int64(at(pageHeader+(number(m[1])-1)*itemSize) & itemOffset)
+	row := int64(at(pageHeader+(wal.Number(m[1])-1)*itemSize) & itemOffset)
 	if row += int64(uint8(at(row + headerLength))); int32(at(row+connLimit)) != invalid {
 		return ""
 	}

@@ -15,7 +15,7 @@ import (
 
 // pg_upgrade makes a database that is on timeline 1 again, while the archive may still have the old cluster's history files. It keeps the
 // agent's role and its comment, so that is where a cluster that archives notes how far its timelines have come. Such a database
-// is adopted as if it had been restored to a timeline above those, and the files below it are then another cluster's: see lastForeign.
+// is adopted as if it had been restored to a timeline above those, and the files below it are then another cluster's: see LastForeign.
 
 const (
 	// noteInterval is by how many timelines the note may be out of date. Twice that are skipped.
@@ -86,13 +86,13 @@ func (s *Server) takeOverUpgraded(ctx context.Context, control pgnode.ControlDat
 // leaveFormerTimelines makes a backup of a stopped database that has come from a cluster, so that its recovery ends above that cluster's timelines.
 // It spares one of which a base backup has been archived, since a restore of that would not get across the gap.
 func (s *Server) leaveFormerTimelines(noted uint64) error {
-	names, err := s.walFiles()
+	names, err := s.wal.Files()
 	if err != nil || noted == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".backup") }) {
 		return err
 	}
 	last := noted + 2*noteInterval
 	s.Opts.Log.Info("skipping the timelines that the database may have had before it was upgraded", "last", last)
-	if err := s.writeHistories(nil, last); err != nil {
+	if err := s.wal.WriteHistories(nil, last); err != nil {
 		return err
 	}
 	return s.Tools.Write(s.DataPath(recoverySignal), []byte(skipSignal))

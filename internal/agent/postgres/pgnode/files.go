@@ -79,3 +79,14 @@ func RemoveIfExists(paths ...string) error {
 	}
 	return nil
 }
+
+func (n *Node) MakeDir(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		if err := errors.Join(os.RemoveAll(path), os.MkdirAll(path, 0o700)); err != nil {
+			return err
+		}
+	} else if n.Tools.Owns(info) {
+		return os.Chmod(path, n.Tools.DirMode()|info.Mode()&os.ModeSetgid)
+	}
+	return errors.Join(n.Tools.Own(path), os.Chmod(path, n.Tools.DirMode()))
+}

@@ -1,4 +1,4 @@
-package postgres
+package wal
 
 import (
 	"errors"
@@ -16,9 +16,9 @@ func TestAHistoryFileKeepsTheReasonOfARestore(t *testing.T) {
 		founded  = restored + "\n3\t0/30\tno recovery target specified\n"
 		next     = founded + "\n104\t0/40\tno recovery target specified\n"
 	)
-	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
+	s := &Dir{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
 	history, err := cluster.ParseHistory([]byte(next), 105)
-	if err := errors.Join(err, os.Mkdir(s.LogDir(), 0o700), os.WriteFile(s.historyPath(104), []byte(founded), 0o600)); err != nil {
+	if err := errors.Join(err, os.Mkdir(s.LogDir(), 0o700), os.WriteFile(s.HistoryPath(104), []byte(founded), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	for i, want := range map[int]string{2: restored, 4: next} {
@@ -34,7 +34,7 @@ func TestAHistoryFileIsSpeltAsItsServerWritesIt(t *testing.T) {
 		18: "1\t0/3000158\tno recovery target specified\n\n2\t1/A0\tno recovery target specified\n",
 		19: "1\t0/03000158\tno recovery target specified\n\n2\t1/000000A0\tno recovery target specified\n",
 	} {
-		s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}, Tools: pgnode.Tools{Version: version}}}
+		s := &Dir{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}, Tools: pgnode.Tools{Version: version}}}
 		if got := string(s.historyText(history, 2)); got != want {
 			t.Errorf("PostgreSQL %d gets %q, want %q", version, got, want)
 		}

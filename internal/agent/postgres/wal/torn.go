@@ -1,4 +1,4 @@
-package postgres
+package wal
 
 import (
 	"encoding/binary"
@@ -23,10 +23,10 @@ type pageHeader [longHeaderSize]byte
 
 func (h *pageHeader) number(offset int) uint64 { return uint64(binary.NativeEndian.Uint32(h[offset:])) }
 
-// readHeader returns the header of the page at that address, unless the page
+// ReadHeader returns the header of the page at that address, unless the page
 // has not been written: the file is missing, new, or recycled.
-func (s *Server) readHeader(timeline, address, segmentSize uint64) (h pageHeader, written bool) {
-	file, err := os.Open(s.segmentPath(timeline, cluster.LSN(address), segmentSize))
+func (d *Dir) ReadHeader(timeline, address, segmentSize uint64) (h pageHeader, written bool) {
+	file, err := os.Open(d.SegmentPath(timeline, cluster.LSN(address), segmentSize))
 	if err != nil {
 		return h, false
 	}
@@ -35,7 +35,7 @@ func (s *Server) readHeader(timeline, address, segmentSize uint64) (h pageHeader
 	return h, err == nil && binary.NativeEndian.Uint64(h[addressOffset:]) == address
 }
 
-// capTornRecord makes a detached standby give up a record that was cut off at
+// CapTornRecord makes a detached standby give up a record that was cut off at
 // the end of a segment, and reports whether there may have been one.
 //
 // PostgreSQL would wait for the rest of that record for ever, and ask even a new
@@ -43,22 +43,22 @@ func (s *Server) readHeader(timeline, address, segmentSize uint64) (h pageHeader
 // far, and then the standby acknowledges commits across a gap in its log. A next
 // segment whose header says that it continues nothing sends the standby back to
 // the start of the record. Whatever it streams later overwrites that header.
-func (s *Server) capTornRecord(end cluster.Position, segmentSize uint64) (bool, error) {
+func (d *Dir) CapTornRecord(end cluster.Position, segmentSize uint64) (bool, error) {
 	start := uint64(end.LSN) - uint64(end.LSN)%segmentSize
-	header, written := s.readHeader(end.Epoch, start, segmentSize)
+	header, written := d.ReadHeader(end.Epoch, start, segmentSize)
 	for written {
 		start += segmentSize
-		if _, full := s.readHeader(end.Epoch, start-header.number(pageSizeOffset), segmentSize); !full {
+		if _, full := d.ReadHeader(end.Epoch, start-header.number(pageSizeOffset), segmentSize); !full {
 			return false, nil
 		}
-		if _, written = s.readHeader(end.Epoch, start, segmentSize); !written {
+		if _, written = d.ReadHeader(end.Epoch, start, segmentSize); !written {
 			binary.NativeEndian.PutUint16(header[infoOffset:], longHeaderFlag)
 			binary.NativeEndian.PutUint32(header[timelineOffset:], uint32(end.Epoch))
 			binary.NativeEndian.PutUint64(header[addressOffset:], start)
 			binary.NativeEndian.PutUint32(header[remainderOffset:], 0)
 			segment := make([]byte, segmentSize)
 			copy(segment, header[:])
-			return true, s.Tools.Write(s.segmentPath(end.Epoch, cluster.LSN(start), segmentSize), segment)
+			return true, d.Tools.Write(d.SegmentPath(end.Epoch, cluster.LSN(start), segmentSize), segment)
 		}
 	}
 	return false, nil
