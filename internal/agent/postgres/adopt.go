@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/subscription"
@@ -92,7 +93,7 @@ func (s *Server) adopt(ctx context.Context) error {
 	if s.isBackup() {
 		return s.adoptBackup(ctx)
 	}
-	wasRun := pgnode.Exists(s.DataPath(formatFile)) || s.archive.asked.note != ""
+	wasRun := pgnode.Exists(s.DataPath(formatFile)) || s.asked.note != ""
 	return s.takeOver(ctx, wasRun && (!s.isOwn() || !s.isAdopted()))
 }
 
@@ -227,7 +228,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 	if err := errors.Join(pgnode.RemoveIfExists(s.ServerPath(sharedFile)), pgnode.RemoveIfExists(s.DataPath(baseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
-	return errors.Join(pgnode.RemoveIfExists(s.DataPath(lastStartFile), s.DataPath(archiversFile), s.DataPath(originFile), s.DataPath(holeFile)), s.Tools.Write(s.DataPath(archivedFile), markText(cluster.Position{})),
+	return errors.Join(pgnode.RemoveIfExists(s.DataPath(lastStartFile), s.DataPath(archiver.ArchiversFile), s.DataPath(originFile), s.DataPath(archiver.HoleFile)), s.Tools.Write(s.DataPath(archiver.MarkFile), archiver.MarkText(cluster.Position{})),
 		s.Tools.Write(s.DataPath(formatFile), []byte(strconv.Itoa(dataFormat)+"\n")))
 }
 

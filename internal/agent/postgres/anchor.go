@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // Once their role is dropped, as by the output of pg_dumpall --clean, the agents' sessions have no rights with which to undo that.
@@ -22,15 +23,15 @@ const (
 )
 
 // anchorRole is for a primary whose database an earlier release has created or adopted. It looks once after each start of the server.
-func (s *Server) anchorRole(ctx context.Context, instance string) error {
-	k := &s.archive
+func (s *Server) anchorRole(ctx context.Context, conn *pgnode.Session, instance string) error {
+	k := &s.notes
 	if k.anchoredIn == instance {
 		return nil
 	}
 	var anchored bool
-	err := k.conn.Row(ctx, anchoredQuery, &anchored)
+	err := conn.Row(ctx, anchoredQuery, &anchored)
 	if err == nil && !anchored {
-		err = k.conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; "+anchor)
+		err = conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; "+anchor)
 	}
 	if err == nil {
 		k.anchoredIn = instance

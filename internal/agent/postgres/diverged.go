@@ -42,7 +42,7 @@ func (m *mender) keepDiverged(history cluster.History, segmentSize cluster.LSN) 
 	err := m.MakeDir(dir)
 	for _, name := range names {
 		if kept := m.DataPath("pg_wal", divergedDir, name); err == nil && !pgnode.Exists(kept) {
-			err = errors.Join(os.Rename(m.DataPath("pg_wal", name), kept), m.setStatus(name, ""))
+			err = errors.Join(os.Rename(m.DataPath("pg_wal", name), kept), m.archive.SetStatus(name, ""))
 		}
 	}
 	return errors.Join(err, pgnode.SyncDir(dir))

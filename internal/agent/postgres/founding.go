@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
@@ -64,10 +65,7 @@ func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64)
 		return err
 	}
 	s.Opts.Log.Warn("the archive has timelines that this server lacks, and keeps them", "first", from+1, "last", last)
-	k := &s.archive
-	k.work.Lock()
-	defer k.work.Unlock()
-	return s.saveMark(cluster.Position{Epoch: last, LSN: k.mark.LSN})
+	return s.archive.SkipTo(last)
 }
 
 // checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.
@@ -92,7 +90,7 @@ func (s *Server) checkTimeline(ctx context.Context) error {
 	name := filepath.Base(a.wal.HistoryPath(timeline))
 	if restore == "" {
 		// An agent has run on that timeline, or the server has had its history from a primary or given it to the archive.
-		if mark, _ := a.readMark(); timeline <= max(mark.Epoch, 1) || pgnode.Exists(a.statusPath(name, done)) {
+		if mark, _ := a.archive.ReadMark(); timeline <= max(mark.Epoch, 1) || pgnode.Exists(a.archive.StatusPath(name, archiver.Done)) {
 			return nil
 		}
 		return fmt.Errorf("%s is on timeline %d, which its cluster may have used too; put a restore_command for the archive in agent.settings, and restart the agent",
@@ -193,7 +191,7 @@ func (a *archiveAccess) storeProbe(ctx context.Context) (string, error) {
 
 // checkKeeps succeeds if the archive refuses other content under a name that it has, or does not read it.
 func (a *archiveAccess) checkKeeps(ctx context.Context) error {
-	if a.command == "" || a.command == a.archive.overwriting {
+	if a.command == "" || a.command == a.overwriting {
 		return errMayOverwrite
 	}
 	name, err := a.storeProbe(ctx)
@@ -213,7 +211,7 @@ func (a *archiveAccess) checkKeeps(ctx context.Context) error {
 		hides, err = a.offer(ctx, probeName(), "")
 	}
 	if err == nil && (!unread || hides) {
-		a.archive.overwriting, err = a.command, errMayOverwrite
+		a.overwriting, err = a.command, errMayOverwrite
 	}
 	return err
 }

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"os"
 
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/wait"
 )
 
 // Only a primary archives. Another server cannot do so in its place, since the crashed one may have had more in the same segment.
@@ -19,10 +22,26 @@ const lastWords = `select pg_logical_emit_message(false, 'holdfast', 'stop')`
 
 var lastWordsRecord = fmt.Appendf(nil, `MESSAGE non-transactional, prefix "holdfast"; payload (4 bytes): % X`, "stop")
 
+// ArchiveLog implements engine.Archiver.
+func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
+	instance, epoch := s.Instance(), s.Leads()
+	if !last {
+		return s.archive.Finish(ctx, instance, epoch, nil)
+	}
+	if epoch == 0 || instance == "" {
+		return s.checkLeftLog(ctx)
+	}
+	return s.archive.Finish(ctx, instance, epoch, func(ctx context.Context, conn *pgnode.Session) error {
+		// Nothing is acknowledged from now on. Commits begin to wait once the checkpointer has read the setting.
+		nobody := role{quorum: &cluster.Quorum{Standbys: []string{"no standby"}, Need: 1}, epoch: epoch}
+		return errors.Join(s.writeRole(nobody), s.Reload(), wait.Sleep(ctx, reloadMargin), conn.Exec(ctx, lastWords))
+	})
+}
+
 // checkLeftLog stops the server if it has to read the log.
 func (s *Server) checkLeftLog(ctx context.Context) error {
-	mark, known := s.readMark()
-	if !known || !pgnode.Exists(s.DataPath(archiversFile)) || pgnode.Exists(s.unfinishedPath()) || s.findsPrimary(ctx) {
+	mark, known := s.archive.ReadMark()
+	if !known || !pgnode.Exists(s.DataPath(archiver.ArchiversFile)) || pgnode.Exists(s.unfinishedPath()) || s.findsPrimary(ctx) {
 		return nil
 	}
 	a, err := s.openArchive(ctx, s.serverArgs())

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/logicalslot"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 )
@@ -51,7 +52,7 @@ func (s *Server) markStandbySlots() error {
 func (s *Server) slotsWith(file string) (slots []string) {
 	paths, _ := filepath.Glob(s.DataPath("pg_replslot", "*", file)) // fails only on a bad pattern
 	for _, path := range paths {
-		if slot := filepath.Base(filepath.Dir(path)); !strings.HasPrefix(slot, slotPrefix) && slot != archiveSlot && slot != anchorSlot {
+		if slot := filepath.Base(filepath.Dir(path)); !strings.HasPrefix(slot, slotPrefix) && slot != archiver.Slot && slot != anchorSlot {
 			slots = append(slots, slot)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
@@ -135,7 +136,7 @@ func (s *Server) sealMend() error {
 			err = errors.Join(err, os.Remove(s.DataPath("pg_wal", name)))
 		} else if len(name) == wal.SegmentNameLength || strings.HasSuffix(name, ".history") {
 			path := s.DataPath("pg_wal", name) // pg_receivewal has given it the source's mode
-			err = errors.Join(err, os.Chmod(path, s.Tools.FileMode(path)), s.setStatus(name, done))
+			err = errors.Join(err, os.Chmod(path, s.Tools.FileMode(path)), s.archive.SetStatus(name, archiver.Done))
 		}
 	}
 	if err == nil && s.Tools.Version >= firstWithSummaries {
@@ -194,7 +195,7 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		}
 	}
 	if dir == "pg_replslot" {
-		wanted[archiveSlot] = m.keepsBacklog
+		wanted[archiver.Slot] = m.keepsBacklog
 	}
 	if !shared {
 		wanted[stampPrefix+m.Opts.Name] = true

@@ -99,7 +99,7 @@ func (s *Server) checkBackupsConf() error {
 // They go first in its file, so that whatever sets them outranks them.
 func (s *Server) keepStockDefaults() error {
 	text, _ := os.ReadFile(s.DataPath(usersConf)) // without it, nothing is known
-	upgraded := s.archive.asked.note != "" || s.skipMark(recoverySignal) != nil
+	upgraded := s.asked.note != "" || s.skipMark(recoverySignal) != nil
 	if len(text) == 0 || upgraded || pgnode.Exists(s.DataPath(formatFile)) || bytes.Contains(text, []byte(ownConfNote)) {
 		return nil
 	}

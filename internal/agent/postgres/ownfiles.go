@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 )
@@ -15,7 +16,7 @@ import (
 // databaseNames is what belongs to the database at the top of a data directory, beside what is omitted from a backup.
 var databaseNames = []string{
 	"PG_VERSION", "base", "global", "pg_commit_ts", "pg_logical", "pg_multixact", "pg_stat", "pg_tblspc", "pg_twophase", "pg_wal", "pg_xact",
-	pgconf.AutoConf, pgnode.StandbySignal, recoverySignal, "promote", formatFile, restoringFile, archivedFile, archiversFile, originFile, orderFile, trialFile, holeFile, baseFile,
+	pgconf.AutoConf, pgnode.StandbySignal, recoverySignal, "promote", formatFile, restoringFile, archiver.MarkFile, archiver.ArchiversFile, originFile, orderFile, trialFile, archiver.HoleFile, baseFile,
 }
 
 // originFile is left from an earlier release.

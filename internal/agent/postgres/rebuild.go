@@ -13,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
@@ -155,7 +156,7 @@ func (m *mender) copyData(ctx context.Context, before progress) error {
 	}
 	if len(entries) == 0 && !hasTablespaces && m.Tools.DirMode().Perm() != pgnode.GroupAccess { // the tool takes the source's modes
 		if _, err = m.Process.Run(m.Tools.Command(ctx, "pg_basebackup", "-D", m.Opts.DataDir, "-d", m.toolSource(m.src.addr),
-			"--label="+copyLabel, "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
+			"--label="+archiver.CopyLabel, "--checkpoint=fast", "--wal-method=stream", "--no-manifest", "--no-password", "--no-clean")); err == nil {
 			p.Needs, err = m.src.reached(ctx)
 		}
 	} else {
@@ -197,7 +198,7 @@ func (m *mender) dropOtherLog(ctx context.Context, history cluster.History) erro
 			other = !isPlaceholder && (i < 0 || !slices.Equal(own, history[:i+1]))
 		}
 		if other || strings.HasPrefix(name, "xlogtemp.") {
-			err = errors.Join(err, os.Remove(m.DataPath("pg_wal", name)), m.setStatus(name, ""))
+			err = errors.Join(err, os.Remove(m.DataPath("pg_wal", name)), m.archive.SetStatus(name, ""))
 		}
 	}
 	return errors.Join(err, m.dropOtherSummaries(history), pgnode.SyncDir(m.LogDir()))

@@ -91,7 +91,7 @@ func (m *mender) rewind(ctx context.Context, p *progress) error {
 		return err
 	}
 	// A new slot would begin at the last checkpoint, and none can move back. So one that is beyond the fork has to go.
-	mark, _ := m.readMark()
+	mark, _ := m.archive.ReadMark()
 	m.keepsBacklog = mark.LSN <= p.Fork
 	defer func() { m.keepsBacklog = false }()
 	files, err := m.listFiles(ctx)

@@ -22,6 +22,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
@@ -53,8 +54,11 @@ type Server struct {
 	unwritten   atomic.Int64
 
 	entrance      entrance
-	archive       archiveKeeper
-	answerNames   []string // see checkCommandLine
+	archive       *archiver.Keeper
+	notes         roleNotes
+	asked         struct{ system, note string } // see takeOverUpgraded
+	overwriting   string                        // an archive_command that was seen to
+	answerNames   []string                      // see checkCommandLine
 	sharing       settingsKeeper
 	subscriptions subscriptionKeeper
 	failover      failoverKeeper
@@ -90,7 +94,8 @@ func New(opts engine.Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Node: node, wal: wal.Dir{Node: node}}
-	s.ops.Config, s.status.Config, s.archive.conn.Config = s.Login, s.Login, s.Login
+	s.archive = archiver.New(node, archiver.Hooks{Always: s.followHeritage, OnPrimary: s.tendRole})
+	s.ops.Config, s.status.Config = s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
 	}
@@ -359,7 +364,7 @@ func (s *Server) Quit(ctx context.Context) error {
 func (s *Server) Close() {
 	s.ops.Close()
 	s.status.Close()
-	s.archive.close()
+	s.archive.Close()
 	s.failover.close()
 	s.hold.close()
 	s.dropSpares()

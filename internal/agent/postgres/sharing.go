@@ -208,7 +208,7 @@ func (s *Server) Faults() []string {
 	k := &s.sharing
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return strings.FieldsFunc(k.refusal()+"\n"+k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.fault(), func(r rune) bool { return r == '\n' })
+	return strings.FieldsFunc(k.refusal()+"\n"+k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.Fault(), func(r rune) bool { return r == '\n' })
 }
 
 // startSharing works beside Status, since that takes logins and writes. The caller holds the lock.

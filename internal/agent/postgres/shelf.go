@@ -75,7 +75,7 @@ func (s *Server) Shelve(ctx context.Context) error {
 		return err
 	}
 	checkpoint := cluster.Position{Epoch: control.Number("Latest checkpoint's TimeLineID"), LSN: at}
-	defer s.markShutdown(instance, checkpoint)
+	defer s.archive.MarkShutdown(instance, checkpoint)
 	if err := s.fillShelves(control); err != nil {
 		return err
 	}
@@ -97,19 +97,6 @@ func (s *Server) shutDownCleanly(ctx context.Context) error {
 		}
 	})
 	return s.Process.Shutdown(ctx, syscall.SIGINT, shelvePatience)
-}
-
-// markShutdown moves the archive's mark over what the server has archived on its way down, which is all but that checkpoint if the archive works.
-func (s *Server) markShutdown(instance string, checkpoint cluster.Position) {
-	k := &s.archive
-	k.work.Lock()
-	defer k.work.Unlock()
-	k.mu.Lock()
-	settings := k.settings
-	k.mu.Unlock()
-	if k.instance == instance && k.history != nil {
-		_ = s.saveMark(s.advanceMark(k.mark, checkpoint, settings)) // or else the agent's end says that the archive may lack that
-	}
 }
 
 func (s *Server) fillShelves(control pgnode.ControlData) error {

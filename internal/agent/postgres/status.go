@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
@@ -46,9 +47,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	var flushed, replayed, verifier string
 	var loaded time.Time
 	var databases int64
-	var archiving archiving
+	var archiving archiver.Settings
 	if err := s.status.Row(ctx, statusQuery, &standby, &flushed, &replayed, &status.Flushed.Epoch, &status.Streaming,
-		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.mode, &archiving.segmentSize, &status.Senders, &subscribed, &barred, &verifier, &databases); err != nil {
+		&paused, &status.Delayed, &status.Waiting, &unflushed, &loaded, &archiving.Mode, &archiving.SegmentSize, &status.Senders, &subscribed, &barred, &verifier, &databases); err != nil {
 		s.Process.Hurry()
 		s.restoreDatabase(err)
 		return status, err
@@ -110,7 +111,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.unwritten.Store(int64(status.Unwritten))
 		s.tendCopies(databases, standby)
 		s.tendUnshared(instance, standby)
-		s.tendArchive(&status, instance, standby, archiving)
+		s.archive.Tend(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
 		s.tendFailoverSlots(&status, instance, standby)
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/cluster"
 )
@@ -137,14 +138,14 @@ func (s *Server) beginTrial() error {
 	if err := s.Tools.Write(s.DataPath(trialFile), nil); err != nil {
 		return err
 	}
-	return errors.Join(s.withdrawOffers(), pgnode.RemoveIfExists(s.DataPath(archiversFile), s.DataPath(holeFile)))
+	return errors.Join(s.withdrawOffers(), pgnode.RemoveIfExists(s.DataPath(archiver.ArchiversFile), s.DataPath(archiver.HoleFile)))
 }
 
 // withdrawOffers keeps the recovery's timeline out of an archive that is turned on later.
 func (s *Server) withdrawOffers() (err error) {
-	offers, _ := filepath.Glob(s.statusPath("*", ready)) // fails only on a bad pattern
+	offers, _ := filepath.Glob(s.archive.StatusPath("*", archiver.Ready)) // fails only on a bad pattern
 	for _, path := range offers {
-		err = errors.Join(err, s.setStatus(strings.TrimSuffix(filepath.Base(path), ready), done))
+		err = errors.Join(err, s.archive.SetStatus(strings.TrimSuffix(filepath.Base(path), archiver.Ready), archiver.Done))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -35,14 +36,30 @@ func notedTimeline(note string) (timeline uint64) {
 	return timeline
 }
 
+// roleNotes is what has been seen of the agent's role on a primary. It belongs to the archive's rounds.
+type roleNotes struct {
+	instance      string
+	note          string // empty if it has to be read
+	noteCheckedAt time.Time
+	anchoredIn    string // see anchorRole
+}
+
+// tendRole is archiver.Hooks.OnPrimary.
+func (s *Server) tendRole(ctx context.Context, conn *pgnode.Session, instance string, timeline uint64) error {
+	if k := &s.notes; k.instance != instance {
+		k.instance, k.note = instance, ""
+	}
+	return errors.Join(s.noteForUpgrade(ctx, conn, timeline), s.anchorRole(ctx, conn, instance))
+}
+
 // noteForUpgrade takes zero for the timeline of a primary that does not archive. It does not wait for the standbys, which may be yet to come.
-func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
-	k := &s.archive
+func (s *Server) noteForUpgrade(ctx context.Context, conn *pgnode.Session, timeline uint64) error {
+	k := &s.notes
 	if time.Since(k.noteCheckedAt) < pgnode.CheckInterval {
 		return nil
 	}
 	if k.noteCheckedAt = time.Now(); k.note == "" {
-		if err := k.conn.Row(ctx, noteQuery, &k.note); err != nil {
+		if err := conn.Row(ctx, noteQuery, &k.note); err != nil {
 			return err
 		}
 	}
@@ -57,7 +74,7 @@ func (s *Server) noteForUpgrade(ctx context.Context, timeline uint64) error {
 		return nil
 	}
 	k.note = ""
-	return k.conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; comment on role "+engine.AgentRole+" is "+pgconf.Literal(note))
+	return conn.Exec(ctx, "set local synchronous_commit = local; set local lock_timeout = 1000; comment on role "+engine.AgentRole+" is "+pgconf.Literal(note))
 }
 
 // takeOverUpgraded does nothing to a database that has never been a cluster's, or is one's as it was.
@@ -66,14 +83,14 @@ func (s *Server) takeOverUpgraded(ctx context.Context, control pgnode.ControlDat
 		return nil
 	}
 	// A refusal is tried again every few seconds, and each question can cost the log a segment.
-	if asked, system := &s.archive.asked, control["Database system identifier"]; asked.system != system {
+	if asked, system := &s.asked, control["Database system identifier"]; asked.system != system {
 		answers, err := s.askAlone(ctx, noteQuery)
 		if err != nil {
 			return err
 		}
 		asked.system, asked.note = system, answers[0]
 	}
-	note := s.archive.asked.note
+	note := s.asked.note
 	if note == "" || control.Number("Latest checkpoint's TimeLineID") != 1 {
 		return nil
 	}

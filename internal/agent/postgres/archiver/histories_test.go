@@ -1,4 +1,4 @@
-package postgres
+package archiver
 
 import (
 	"errors"
@@ -14,9 +14,8 @@ import (
 
 // offeredBy returns the timelines whose history files a new primary hands to its archiver, and the mark that it goes on from.
 func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uint64]string) (offered []uint64, mark uint64) {
-	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
-	s.wal.Node = s.Node
-	s.archive.known = marked
+	s := New(&pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}, Hooks{})
+	s.known = marked
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -28,10 +27,10 @@ func offeredBy(t *testing.T, history cluster.History, marked bool, texts map[uin
 	}
 	last := history[len(history)-1]
 	must(s.wal.WriteHistories(history, last.Epoch))
-	from, err := s.takeOverArchive(cluster.Position{Epoch: last.Epoch, LSN: last.Start}, archiving{mode: "on", segmentSize: 1 << 20})
+	from, err := s.takeOverArchive(cluster.Position{Epoch: last.Epoch, LSN: last.Start}, Settings{Mode: "on", SegmentSize: 1 << 20})
 	must(err)
 	for timeline := range last.Epoch {
-		if pgnode.Exists(s.statusPath(filepath.Base(s.wal.HistoryPath(timeline)), ready)) {
+		if pgnode.Exists(s.StatusPath(filepath.Base(s.wal.HistoryPath(timeline)), Ready)) {
 			offered = append(offered, timeline)
 		}
 	}
@@ -56,25 +55,12 @@ func TestAHistoryFileOfFormat1IsNotOfferedAgain(t *testing.T) {
 // The operator's mark comes after the agent has looked for one.
 func TestAnOfferLeavesTheOperatorsMarkAlone(t *testing.T) {
 	const name = "00000003.history"
-	s := &Server{Node: &pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}}
-	s.wal.Node = s.Node
-	s.archive.refusals.files = map[string]*refusal{name: {aside: true, disputed: true}}
-	if err := errors.Join(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700), s.setStatus(name, done), s.offerAgain(name)); err != nil {
+	s := New(&pgnode.Node{Opts: engine.Options{DataDir: t.TempDir()}}, Hooks{})
+	s.refusals.files = map[string]*refusal{name: {aside: true, disputed: true}}
+	if err := errors.Join(os.MkdirAll(s.DataPath("pg_wal", "archive_status"), 0o700), s.SetStatus(name, Done), s.offerAgain(name)); err != nil {
 		t.Fatal(err)
 	}
-	if !pgnode.Exists(s.statusPath(name, done)) {
+	if !pgnode.Exists(s.StatusPath(name, Done)) {
 		t.Error("the mark is gone")
-	}
-}
-
-func TestAStandbySaysThatItsPrimaryDoesNotArchive(t *testing.T) {
-	for _, c := range []struct {
-		mode, knows     string
-		primary, faulty bool
-	}{{"on", "a", true, false}, {"off", "a", false, false}, {"off", "a", true, true}, {"on", "a", false, true}, {"on", "", false, false}} {
-		k := &settingsKeeper{knows: c.knows, profile: &profile{archiveMode: c.mode}, leader: bulletin{Archives: c.primary}}
-		if fault := k.archiveDrift(); (fault != "") != c.faulty {
-			t.Errorf("%+v: %q", c, fault)
-		}
 	}
 }

@@ -1,4 +1,4 @@
-package postgres
+package archiver
 
 import (
 	"context"
@@ -17,7 +17,7 @@ const (
 	firstWithIdleSlots = 18
 	slotUserName       = "holdfast archive slot"
 
-	useSlot = `pg_replication_slot_advance(slot_name, restart_lsn) from pg_replication_slots where slot_name = '` + archiveSlot + `'
+	useSlot = `pg_replication_slot_advance(slot_name, restart_lsn) from pg_replication_slots where slot_name = '` + Slot + `'
   and wal_status <> 'lost' and not active and restart_lsn <= coalesce(case when pg_is_in_recovery() then pg_last_wal_replay_lsn() end, restart_lsn)`
 	// The shortest timeout is a second. The commit lets go of the snapshot.
 	useSlotForEver = `do $$ begin loop
@@ -30,9 +30,8 @@ const (
   from (select current_setting('idle_replication_slot_timeout') <> '0' as wanted) setting`
 )
 
-func (s *Server) keepSlotInUse(ctx context.Context) error {
-	k := &s.archive
-	if s.Tools.Version < firstWithIdleSlots || time.Since(k.usedAt) <= pgnode.RetryPause/4 {
+func (k *Keeper) keepSlotInUse(ctx context.Context) error {
+	if k.Tools.Version < firstWithIdleSlots || time.Since(k.usedAt) <= pgnode.RetryPause/4 {
 		return nil
 	}
 	k.usedAt = time.Now()
@@ -43,15 +42,15 @@ func (s *Server) keepSlotInUse(ctx context.Context) error {
 	if err := k.conn.Exec(ctx, "select "+useSlot); err != nil || runs {
 		return err
 	}
-	if err := s.startSlotUser(ctx); err != nil { // the slot is still to be looked after
-		s.Opts.Log.Debug("cannot start the backend that keeps the archive's slot in use", "error", err)
+	if err := k.startSlotUser(ctx); err != nil { // the slot is still to be looked after
+		k.Opts.Log.Debug("cannot start the backend that keeps the archive's slot in use", "error", err)
 	}
 	return nil
 }
 
 // startSlotUser hangs up at once. The backend does not notice, since it sends nothing.
-func (s *Server) startSlotUser(ctx context.Context) error {
-	user := pgnode.Session{Config: s.Admin()}
+func (k *Keeper) startSlotUser(ctx context.Context) error {
+	user := pgnode.Session{Config: k.Admin()}
 	defer user.Close()
 	user.Config.RuntimeParams["application_name"], user.Config.RuntimeParams["client_connection_check_interval"] = slotUserName, "0"
 	return user.Use(ctx, func(_ context.Context, conn *pgx.Conn) error {

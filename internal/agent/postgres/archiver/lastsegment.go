@@ -1,4 +1,4 @@
-package postgres
+package archiver
 
 import (
 	"context"
@@ -18,31 +18,25 @@ const archiverPatience, refusalPatience = 15 * time.Second, 2500 * time.Millisec
 
 const archiverProgress = `select archived_count, failed_count from pg_stat_archiver`
 
-// ArchiveLog implements engine.Archiver.
-func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
-	k := &s.archive
+// Finish ends the segment that a primary is writing, and waits until the archive has it. It first calls before, if that is given.
+func (k *Keeper) Finish(ctx context.Context, instance string, epoch uint64, before func(context.Context, *pgnode.Session) error) error {
 	k.mu.Lock()
-	a, instance := k.settings, s.Instance()
+	a := k.settings
 	k.mu.Unlock()
-	end := cluster.Position{Epoch: s.Leads()}
-	if last && (end.Epoch == 0 || instance == "") {
-		return s.checkLeftLog(ctx)
-	}
-	if end.Epoch == 0 || instance == "" || a.mode == "" || a.mode == "off" {
+	end := cluster.Position{Epoch: epoch}
+	if end.Epoch == 0 || instance == "" || a.Mode == "" || a.Mode == "off" {
 		return nil
 	}
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	idle := time.AfterFunc(archiverPatience, func() { giveUp(errors.New("the archive takes no more")) })
 	defer idle.Stop()
-	conn := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	conn := pgnode.Session{Config: k.Login, Rescue: k.Rescue}
 	defer conn.Close()
 
 	var err error
-	if last {
-		// Nothing is acknowledged from now on. Commits begin to wait once the checkpointer has read the setting.
-		nobody := role{quorum: &cluster.Quorum{Standbys: []string{"no standby"}, Need: 1}, epoch: end.Epoch}
-		err = errors.Join(s.writeRole(nobody), s.Reload(), wait.Sleep(ctx, reloadMargin), conn.Exec(ctx, lastWords))
+	if before != nil {
+		err = before(ctx, &conn)
 	}
 	var taken, refused int64
 	if err == nil {
@@ -50,7 +44,7 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	}
 	k.wakes.Store(true)
 	for refusing := false; err == nil; {
-		if s.hasArchived(ctx, end, instance, a) {
+		if k.hasArchived(ctx, end, instance, a) {
 			return nil
 		}
 		takenBefore, refusedBefore := taken, refused
@@ -66,18 +60,29 @@ func (s *Server) ArchiveLog(ctx context.Context, last bool) error {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return fmt.Errorf("the archive lacks some of the log up to %s, so keep %s until a primary has archived it: %w", end.LSN, s.LogDir(), err)
+	return fmt.Errorf("the archive lacks some of the log up to %s, so keep %s until a primary has archived it: %w", end.LSN, k.LogDir(), err)
 }
 
 // hasArchived does a round of the work on the archive, which Status may no longer start. The segment with that position has ended.
-func (s *Server) hasArchived(ctx context.Context, end cluster.Position, instance string, a archiving) bool {
-	k := &s.archive
+func (k *Keeper) hasArchived(ctx context.Context, end cluster.Position, instance string, a Settings) bool {
 	if !k.work.TryLock() {
 		return false
 	}
 	defer k.work.Unlock()
-	end.LSN = a.floor(end.LSN + cluster.LSN(a.segmentSize) - 1)
+	end.LSN = a.floor(end.LSN + cluster.LSN(a.SegmentSize) - 1)
 	k.refusals.wake = k.wakes.Swap(false) || k.refusals.wake
-	_ = s.keepArchive(ctx, cluster.Status{Flushed: end}, instance, false, a) // the mark tells
+	_ = k.keepArchive(ctx, cluster.Status{Flushed: end}, instance, false, a) // the mark tells
 	return k.mark.Epoch == end.Epoch && k.mark.LSN >= end.LSN
+}
+
+// MarkShutdown moves the archive's mark over what the server has archived on its way down, which is all but that checkpoint if the archive works.
+func (k *Keeper) MarkShutdown(instance string, checkpoint cluster.Position) {
+	k.work.Lock()
+	defer k.work.Unlock()
+	k.mu.Lock()
+	settings := k.settings
+	k.mu.Unlock()
+	if k.instance == instance && k.history != nil {
+		_ = k.saveMark(k.advanceMark(k.mark, checkpoint, settings)) // or else the agent's end says that the archive may lack that
+	}
 }

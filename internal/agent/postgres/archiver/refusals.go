@@ -1,4 +1,4 @@
-package postgres
+package archiver
 
 import (
 	"context"
@@ -50,8 +50,8 @@ const archiverQuery = `select archived_count, failed_count, coalesce(last_archiv
   coalesce(last_failed_time > coalesce(last_archived_time, '-infinity'), false),
   coalesce((select min(pid) from pg_stat_activity where backend_type = 'archiver'), 0) from pg_stat_archiver`
 
-func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) (err error) {
-	k, r := &s.archive, &s.archive.refusals
+func (k *Keeper) watchArchiver(ctx context.Context, epoch uint64, standby bool) (err error) {
+	r := &k.refusals
 	var successes, failures int64
 	var taken, failed string
 	var failing bool
@@ -60,12 +60,12 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 		return err
 	}
 	// A copy that is cut off would leave half a file, which such a command never replaces.
-	s.Process.Spare(archiver)
+	k.Process.Spare(archiver)
 
 	news := failures != r.failures && failing
-	if r.failures = failures; news && pgnode.Exists(s.statusPath(failed, ready)) {
+	if r.failures = failures; news && pgnode.Exists(k.StatusPath(failed, Ready)) {
 		if wal.TimelineOf(failed) < epoch {
-			err = s.setAside(failed, successes)
+			err = k.setAside(failed, successes)
 		} else {
 			for _, file := range r.files { // the archive itself is failing
 				file.offers, file.successes = 0, successes
@@ -75,26 +75,26 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 	waiting := false
 	for name, file := range r.files {
 		switch {
-		case s.isArchived(name):
+		case k.isArchived(name):
 			delete(r.files, name)
 			r.offeredAt = time.Time{}
-			err = errors.Join(err, pgnode.RemoveIfExists(s.statusPath(name, ready)))
+			err = errors.Join(err, pgnode.RemoveIfExists(k.StatusPath(name, Ready)))
 		case name == taken: // in an attempt that was under way when it was set aside
-			err = errors.Join(err, s.setStatus(name, done))
+			err = errors.Join(err, k.SetStatus(name, Done))
 		case !file.aside, file.disputed:
 		case successes == file.successes || time.Since(file.at) < refusalPause:
 			waiting = waiting || successes == file.successes
 		case !failing:
-			err = errors.Join(err, s.offerAgain(name))
+			err = errors.Join(err, k.offerAgain(name))
 		default:
 			waiting = true
 		}
 	}
 	if name := r.due(successes); name != "" {
 		r.offeredAt = time.Now()
-		err = errors.Join(err, s.offerAgain(name))
+		err = errors.Join(err, k.offerAgain(name))
 	}
-	s.reportDisputes()
+	k.reportDisputes()
 	if waiting && !standby && r.switched != successes+1 {
 		r.switched = successes + 1
 		err = errors.Join(err, k.conn.Exec(ctx, "select pg_logical_emit_message(false, 'holdfast', ''), pg_switch_wal()"))
@@ -107,8 +107,8 @@ func (s *Server) watchArchiver(ctx context.Context, epoch uint64, standby bool) 
 	return err
 }
 
-func (s *Server) setAside(name string, successes int64) error {
-	r := &s.archive.refusals
+func (k *Keeper) setAside(name string, successes int64) error {
+	r := &k.refusals
 	if r.files == nil {
 		r.files = map[string]*refusal{}
 	}
@@ -118,21 +118,21 @@ func (s *Server) setAside(name string, successes int64) error {
 	file := r.files[name]
 	if file.offers >= refusalLimit && !file.disputed {
 		if kind := filepath.Ext(name); kind == ".partial" || kind == ".backup" {
-			s.Opts.Log.Info("giving up on a file that the archive refuses, since no restore reads it", "file", name)
-			return s.setStatus(name, done)
+			k.Opts.Log.Info("giving up on a file that the archive refuses, since no restore reads it", "file", name)
+			return k.SetStatus(name, Done)
 		}
 		file.disputed = true
-		s.Opts.Log.Warn("the archive takes other files and refuses this one, so the log is kept from there", "file", name)
+		k.Opts.Log.Warn("the archive takes other files and refuses this one, so the log is kept from there", "file", name)
 	}
 	file.aside, file.at, file.successes = true, time.Now(), successes
-	return pgnode.RemoveIfExists(s.statusPath(name, ready))
+	return pgnode.RemoveIfExists(k.StatusPath(name, Ready))
 }
 
-func (s *Server) offerAgain(name string) error {
-	r := &s.archive.refusals
+func (k *Keeper) offerAgain(name string) error {
+	r := &k.refusals
 	file := r.files[name]
 	file.aside, file.offers, r.wake = false, file.offers+1, true
-	return s.addStatus(name, ready) // the operator may just have marked it as done
+	return k.addStatus(name, Ready) // the operator may just have marked it as done
 }
 
 // due returns the disputed file whose turn it is, if any.
@@ -149,13 +149,12 @@ func (r *refusals) due(successes int64) (next string) {
 	return next
 }
 
-func (s *Server) reportDisputes() {
-	k := &s.archive
+func (k *Keeper) reportDisputes() {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(k.refusals.files)), func(name string) bool { return !k.refusals.files[name].disputed })
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.dispute = ""; len(names) > 0 {
 		k.dispute = fmt.Sprintf("the archive takes other files but refuses %s (1 of %d such), so a restore may end there; "+
-			"make room, or if the archive has that file with the same content, create %s", names[0], len(names), s.statusPath(names[0], done))
+			"make room, or if the archive has that file with the same content, create %s", names[0], len(names), k.StatusPath(names[0], Done))
 	}
 }

@@ -1,4 +1,4 @@
-package postgres
+package archiver
 
 import (
 	"context"
@@ -30,26 +30,26 @@ type backlog struct {
 }
 
 // fetchBacklog asks the other members for it, until it gives up.
-func (s *Server) fetchBacklog(ctx context.Context) error {
-	b := &s.archive.backlog
+func (k *Keeper) fetchBacklog(ctx context.Context) error {
+	b := &k.backlog
 	if len(b.missing) == 0 || time.Since(b.triedAt) < pgnode.RetryPause {
 		return nil
 	}
-	for _, addr := range s.Opts.Peers() {
-		if config, err := s.ConnConfig(addr); err == nil && len(b.missing) > 0 {
-			b.missing = s.fetchFrom(ctx, &pgnode.Session{Config: config}, b.missing)
+	for _, addr := range k.Opts.Peers() {
+		if config, err := k.ConnConfig(addr); err == nil && len(b.missing) > 0 {
+			b.missing = k.fetchFrom(ctx, &pgnode.Session{Config: config}, b.missing)
 		}
 	}
-	b.triedAt, s.archive.refusals.wake = time.Now(), true
+	b.triedAt, k.refusals.wake = time.Now(), true
 	wanted := b.missing
 	if len(wanted) == 0 || time.Since(b.since) < fetchPatience {
 		return nil
 	}
-	if err := s.saveHole(wanted[len(wanted)-1].name); err != nil {
+	if err := k.saveHole(wanted[len(wanted)-1].name); err != nil {
 		return err
 	}
 	b.missing = nil
-	s.Opts.Log.Error("no server that answers has log that the archive lacks; take a new base backup", "first", wanted[0].name, "last", s.archive.hole)
+	k.Opts.Log.Error("no server that answers has log that the archive lacks; take a new base backup", "first", wanted[0].name, "last", k.hole)
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (s *Server) fetchBacklog(ctx context.Context) error {
 const segmentQuery = `select case when pg_last_wal_replay_lsn() >= '%s' then pg_read_binary_file('pg_wal/%s', 0, %d, true) end`
 
 // fetchFrom returns those that are still missing.
-func (s *Server) fetchFrom(ctx context.Context, peer *pgnode.Session, wanted []segment) (missing []segment) {
+func (k *Keeper) fetchFrom(ctx context.Context, peer *pgnode.Session, wanted []segment) (missing []segment) {
 	defer peer.Close()
 	var names []string
 	listing, cancel := context.WithTimeout(ctx, pgnode.Patience)
@@ -77,7 +77,7 @@ func (s *Server) fetchFrom(ctx context.Context, peer *pgnode.Session, wanted []s
 		if cancel(); err != nil {
 			return append(missing, wanted[i:]...)
 		}
-		if content == nil || errors.Join(s.setStatus(seg.name, ""), s.Tools.Write(s.DataPath("pg_wal", seg.name), content), s.setStatus(seg.name, ready)) != nil {
+		if content == nil || errors.Join(k.SetStatus(seg.name, ""), k.Tools.Write(k.DataPath("pg_wal", seg.name), content), k.SetStatus(seg.name, Ready)) != nil {
 			missing = append(missing, seg)
 		}
 	}
