@@ -13,12 +13,9 @@ const (
 	SkipSignal       = skipSignal
 	FormatFile       = formatFile
 	SpareConnections = spareConnections
-	AdvanceQuery     = advanceQuery
 )
 
-var (
-	SlotName = slotName
-)
+var ()
 
 func (s *Server) Options() *engine.Options { return &s.Opts }
 
@@ -34,7 +31,7 @@ func (s *Server) ReachesTimeline(ctx context.Context, timeline, segmentSize uint
 	return s.wal.ReachesTimeline(ctx, timeline, segmentSize)
 }
 
-func (s *Server) BoundSlots(ctx context.Context) error { return s.boundSlots(ctx) }
+func (s *Server) BoundSlots(ctx context.Context) error { return s.slots.Bound(ctx) }
 
 func (s *Server) LiftDelay(ctx context.Context, delay string) error { return s.liftDelay(ctx, delay) }
 

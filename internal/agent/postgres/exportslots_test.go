@@ -1,11 +1,11 @@
 package postgres
 
-import "context"
-
-const SlotStateQuery = slotStateQuery
+import (
+	"context"
+)
 
 // Relister keeps its connection between calls.
 func (s *Server) Relister() func(context.Context) error {
-	conn := s.listingSession()
-	return func(ctx context.Context) error { return s.relist(ctx, conn) }
+	conn := s.slots.ListingSession()
+	return func(ctx context.Context) error { return s.slots.Relist(ctx, conn) }
 }

@@ -11,7 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -120,7 +120,7 @@ func TestSlotsAreWatchedWhereverOneCanBeMade(t *testing.T) {
 	t.Parallel()
 	conn := testkit.Connect(t, testkit.StartPostgres(t, 18, "wal_level=replica").DSN)
 	watched := func() (decodes bool) {
-		testkit.Must(t, conn.QueryRow(t.Context(), postgres.SlotStateQuery).Scan(&decodes, nil, nil))
+		testkit.Must(t, conn.QueryRow(t.Context(), slots.StateQuery).Scan(&decodes, nil, nil))
 		return decodes
 	}
 	if watched() {

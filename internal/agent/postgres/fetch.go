@@ -13,7 +13,7 @@ const fetcherName = "holdfast-fetch"
 // Fetch implements engine.Fetcher.
 func (s *Server) Fetch(ctx context.Context, addr string, until cluster.LSN) error {
 	s.settled = nil
-	if err := s.markOutlivedSlots(); err != nil {
+	if err := s.slots.MarkOutlivedSlots(); err != nil {
 		return err
 	}
 	if err := s.writeRole(role{conninfo: s.conninfo(addr, fetcherName)}); err != nil {

@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -41,7 +42,7 @@ func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error 
 		return err
 	}
 	if !s.isAdopted() { // any slot's consumer may have read the lost nodes' log
-		if err := s.addMarks(staleMark, s.slotsWith("state")); err != nil {
+		if err := s.slots.AddMarks(slots.StaleMark, s.slots.With("state")); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -61,9 +61,9 @@ func TestThePrimaryKeepsTheLogThatItsQuorumLacks(t *testing.T) {
 		for range 8 {
 			a.exec(locally, "insert into t values (1)", "select pg_switch_wal()")
 		}
-		a.tendUntil("select restart_lsn is null from pg_replication_slots where slot_name = '" + postgres.SlotName("c") + "'")
+		a.tendUntil("select restart_lsn is null from pg_replication_slots where slot_name = '" + slots.Name("c") + "'")
 		a.exec("checkpoint")
-		a.want("select wal_status in ('reserved', 'extended') from pg_replication_slots where slot_name = '"+postgres.SlotName("b")+"'", "true")
+		a.want("select wal_status in ('reserved', 'extended') from pg_replication_slots where slot_name = '"+slots.Name("b")+"'", "true")
 		b.follow(up)
 		a.awaitReplay(b)
 		status, err := a.Status(a.ctx)

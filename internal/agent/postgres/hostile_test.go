@@ -14,8 +14,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 	"holdfast/internal/tools/testkit"
@@ -127,7 +127,7 @@ func TestRehearsalNamesWhatIsWrongAndThePrimaryKeepsItsLogin(t *testing.T) {
 			tend()
 		}
 
-		b.exec("select pg_drop_replication_slot('" + postgres.SlotName("c") + "')")
+		b.exec("select pg_drop_replication_slot('" + slots.Name("c") + "')")
 		b.wantObstacle("no replication slot")
 		b.tendUntil(slotCount + " >= 2")
 		testkit.Must(t, b.Write(b.DataPath("postgresql.auto.conf"), []byte("work_mem = '\n")))

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -106,7 +106,7 @@ func TestAStandbysSenderStartsOnlyOnceItsFormerOneHasGone(t *testing.T) {
 		former, err := pgconn.ConnectConfig(a.ctx, &config)
 		testkit.Must(t, err)
 		defer former.Conn().Close()
-		former.Frontend().Send(&pgproto3.Query{String: `START_REPLICATION SLOT "` + postgres.SlotName("b") + `" ` + a.text("pg_current_wal_flush_lsn()")})
+		former.Frontend().Send(&pgproto3.Query{String: `START_REPLICATION SLOT "` + slots.Name("b") + `" ` + a.text("pg_current_wal_flush_lsn()")})
 		former.Frontend().Send(&pgproto3.CopyDone{})
 		testkit.Must(t, former.Frontend().Flush())
 		for ready := false; !ready; {

@@ -18,7 +18,7 @@ const raisedQuery = `select array(select s.name from pg_settings s join pg_file_
   where not pending_restart and f.sourcefile not like '%%/` + pgconf.AutoConf + `'
     and case when s.name = any ('{%s}') and f.setting ~ '^[1-9][0-9]{0,8}$' then f.setting::int > s.setting::int end)`
 
-// PaddedSetting is larger than any file says, by makeRoomForSlots. So the server's word that it waits for a restart means nothing.
+// PaddedSetting is larger than any file says, by MakeRoom. So the server's word that it waits for a restart means nothing.
 const PaddedSetting = "max_replication_slots"
 
 // Pending names the settings that wait for a restart, though the server does not know it. The agent writes its files only at a start.
@@ -32,7 +32,7 @@ func (s *Server) Pending(ctx context.Context) (names []string, err error) {
 	err = conn.Row(ctx, fmt.Sprintf(raisedQuery, strings.Join(slices.Collect(maps.Keys(pgconf.Sizes)), ",")), &names)
 	names = slices.DeleteFunc(names, func(name string) bool { return s.Opts.Settings[name] != "" })
 	var slots string
-	args, unasked := s.makeRoomForSlots(ctx, s.serverArgs())
+	args, unasked := s.slots.MakeRoom(ctx, s.serverArgs())
 	if err = cmp.Or(err, unasked, conn.Row(ctx, "show "+PaddedSetting, &slots)); err == nil {
 		if atStart, known := strings.CutPrefix(args[len(args)-1], PaddedSetting+"="); known && atStart != slots {
 			names = append(names, PaddedSetting)

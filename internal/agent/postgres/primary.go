@@ -28,14 +28,14 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err := s.prepareFounding(ctx, settled.Epoch, epoch); err != nil {
 		return nil, err
 	}
-	if err := s.endEarlyReaders(ctx); err != nil {
+	if err := s.slots.EndEarlyReaders(ctx); err != nil {
 		return nil, err
 	}
-	s.failover.promoting.Store(true)
-	defer s.failover.promoting.Store(false)
+	s.slots.Promoting.Store(true)
+	defer s.slots.Promoting.Store(false)
 	s.settled = nil
 	s.setRole(epoch, 0)
-	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.wal.WriteHistories(nil, epoch-1), s.markStandbySlots()); err != nil {
+	if err := cmp.Or(s.checkShelves(*settled), s.endAdoption(), s.wal.WriteHistories(nil, epoch-1), s.slots.MarkStandbySlots()); err != nil {
 		return nil, err
 	}
 	if err := s.readyShelves(ctx); err != nil {
@@ -53,7 +53,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	s.spendShelves()
 	s.tendBar()
 	// The worker that copies failover slots has had until now to make another.
-	if err := cmp.Or(s.markStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
+	if err := cmp.Or(s.slots.MarkStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err
 	}
 	history, err := s.wal.ReadHistory(epoch)
@@ -102,7 +102,7 @@ func (s *Server) SetQuorum(ctx context.Context, quorum cluster.Quorum) error {
 		return err
 	}
 	r := role{quorum: &quorum, epoch: s.Leads()}
-	if err := s.withoutChosenStandbys(ctx, func() error { return errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)) }); err != nil {
+	if err := s.slots.WithoutChosenStandbys(ctx, func() error { return errors.Join(s.applyRole(ctx, r), wait.Sleep(ctx, reloadMargin)) }); err != nil {
 		return err
 	}
 	if before == "" && quorum.Need > 0 {
@@ -135,10 +135,10 @@ func (s *Server) commitBarrier(ctx context.Context) error {
 	s.raiseWhileHushed(ctx)
 	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue, Spares: s.spares}
 	defer own.Close()
-	if err := s.dropStaleSlots(ctx, &own); err != nil {
+	if err := s.slots.DropStaleSlots(ctx, &own); err != nil {
 		return err
 	}
-	if _, err := s.ListSlots(ctx); err != nil {
+	if _, err := s.slots.ListSlots(ctx); err != nil {
 		return err
 	}
 	return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
@@ -146,3 +146,6 @@ func (s *Server) commitBarrier(ctx context.Context) error {
 		return err
 	})
 }
+
+// ListSlots implements engine.SlotCarrier.
+func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) { return s.slots.ListSlots(ctx) }

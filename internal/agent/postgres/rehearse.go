@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -35,10 +36,10 @@ const obstacleQuery = `select coalesce(
 // Rehearse implements engine.Rehearser. It also keeps the sessions open that a
 // promotion will use, so that one needs no free connection.
 func (s *Server) Rehearse(ctx context.Context) error {
-	var slots []string
+	var wanted []string
 	for _, member := range s.Opts.Members() {
 		if member != s.Opts.Name {
-			slots = append(slots, slotName(member))
+			wanted = append(wanted, slots.Name(member))
 		}
 	}
 	conn, err := pgnode.Connect(ctx, s.Login)
@@ -50,7 +51,7 @@ func (s *Server) Rehearse(ctx context.Context) error {
 	var found string
 	var segmentSize uint64
 	if err := trial.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, obstacleQuery, slots).Scan(&found, &segmentSize)
+		return conn.QueryRow(ctx, obstacleQuery, wanted).Scan(&found, &segmentSize)
 	}); err != nil {
 		return obstacle("its server does not answer", err)
 	}

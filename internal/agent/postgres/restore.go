@@ -13,6 +13,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/wait"
 )
 
@@ -78,7 +79,7 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 		return err
 	}
 	if s.skipMark(recoverySignal) == nil { // a snapshot has slots, whose consumers may have read beyond the recovery's end
-		if err := s.addMarks(staleMark, s.slotsWith("state")); err != nil {
+		if err := s.slots.AddMarks(slots.StaleMark, s.slots.With("state")); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
@@ -39,7 +40,6 @@ type Server struct {
 	flusher     flusher       // belongs to Status
 	logDevice   engine.Device // likewise
 	hastened    int           // likewise: see hastenRetransmits
-	slots       slotKeeper    // likewise
 	stamper     stamper       // likewise
 	oldLocks    oldLocks      // likewise
 	copies      copyKeeper    // likewise
@@ -61,7 +61,7 @@ type Server struct {
 	answerNames   []string                      // see checkCommandLine
 	sharing       settingsKeeper
 	subscriptions subscriptionKeeper
-	failover      failoverKeeper
+	slots         *slots.Keeper
 
 	roleMu      sync.Mutex // orders the writes of role.conf
 	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
@@ -95,6 +95,7 @@ func New(opts engine.Options) (*Server, error) {
 	}
 	s := &Server{Node: node, wal: wal.Dir{Node: node}}
 	s.archive = archiver.New(node, archiver.Hooks{Always: s.followHeritage, OnPrimary: s.tendRole})
+	s.slots = slots.New(node, slots.Host{Ops: &s.ops, Status: &s.status, IsClosed: s.isClosed, Barrier: s.commitBarrier})
 	s.ops.Config, s.status.Config = s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
@@ -161,14 +162,14 @@ func (s *Server) setRole(epoch, following uint64) {
 	defer s.mu.Unlock()
 	s.SetEpochs(epoch, following)
 	s.oldest, s.choresAt = 0, time.Time{}
-	s.failover.interruptSync()
+	s.slots.InterruptSync()
 }
 
 // Start implements engine.Engine.
 func (s *Server) Start(ctx context.Context) error {
 	err := s.Process.Stop(ctx) // waits out what Stop has killed
 	if err == nil {
-		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.markSlots()))
+		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.slots.MarkSlots()))
 	}
 	if err == nil {
 		err = s.wal.DropUnreachedTimelines(ctx)
@@ -230,7 +231,7 @@ func (s *Server) launchWith(ctx context.Context, source string, moreArgs []strin
 	if err := errors.Join(s.Tools.Write(s.DataPath(pgnode.StandbySignal), nil), s.barTablespaces(false), s.noteOwned()); err != nil {
 		return err
 	}
-	args, err := s.makeRoomForSlots(ctx, append(s.serverArgs(), moreArgs...))
+	args, err := s.slots.MakeRoom(ctx, append(s.serverArgs(), moreArgs...))
 	if err != nil {
 		return err
 	}
@@ -357,7 +358,7 @@ func (s *Server) Quit(ctx context.Context) error {
 	if running {
 		s.noteStop()
 	}
-	return errors.Join(s.removeSlots(), s.barTablespaces(false))
+	return errors.Join(s.slots.Remove(), s.barTablespaces(false))
 }
 
 // Close implements engine.Engine.
@@ -365,7 +366,7 @@ func (s *Server) Close() {
 	s.ops.Close()
 	s.status.Close()
 	s.archive.Close()
-	s.failover.close()
+	s.slots.Close()
 	s.hold.close()
 	s.dropSpares()
 }

@@ -20,6 +20,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
@@ -148,9 +149,9 @@ func (s *Server) configure(ctx context.Context, r role) error {
 	}
 	files := map[string]string{
 		"postgresql.conf": "# Written by the agent at every start of the server.\n" + pgconf.Format(s.defaults()) +
-			s.usersInclude() + pgconf.Format(user) + "include 'role.conf'\ninclude '" + slotSettings + "'\n",
-		slotSettings: s.firstSlotSettings(),
-		restampFile:  restampScript,
+			s.usersInclude() + pgconf.Format(user) + "include 'role.conf'\ninclude '" + slots.SettingsFile + "'\n",
+		slots.SettingsFile: s.slots.FirstSettings(),
+		restampFile:        restampScript,
 	}
 	if err := s.configureEntrance(); err != nil {
 		return err

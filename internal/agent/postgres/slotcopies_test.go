@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/tools/testkit"
 )
@@ -147,7 +148,7 @@ func TestACopyThatReplayInvalidatesIsMadeAgain(t *testing.T) {
 	a.exec(makeSlot("feed"))
 	b.copySlots(a, 2, "feed")
 	b.settle()
-	a.tendUntil("(select catalog_xmin is null and xmin is null and not active from pg_replication_slots where slot_name = '" + postgres.SlotName("b") + "')")
+	a.tendUntil("(select catalog_xmin is null and xmin is null and not active from pg_replication_slots where slot_name = '" + slots.Name("b") + "')")
 	a.exec("create table passing ()", "drop table passing")
 	dropped := a.text("pg_current_xact_id()")
 	testkit.Eventually(t, "no slot keeps the table's rows in the catalogs", func() error {
@@ -188,7 +189,7 @@ func TestSlotsOutliveAWinnerOnlyIfItsEpochNeverOpened(t *testing.T) {
 			c.copySlots(a, 2, "feed")
 			c.settle()
 			a.awaitReplay(b)
-			b.exec("select pg_create_physical_replication_slot('" + postgres.SlotName("c") + "')")
+			b.exec("select pg_create_physical_replication_slot('" + slots.Name("c") + "')")
 			b.settle()
 			history, err := b.Promote(b.ctx, 3, cluster.Quorum{})
 			testkit.Must(t, err)
@@ -244,7 +245,7 @@ func TestASlotThatHasSentSomethingAgainIsNotAdvanced(t *testing.T) {
 	b.want(slotRows("peek", "peeked"), "1,2")
 	b.exec("select pg_logical_slot_get_changes('polled', null, 1, 'skip-empty-xacts', 'on')")
 	for slot, rest := range map[string]string{"peeked": "1,2", "polled": "2", "unread": ""} {
-		b.exec(fmt.Sprintf(postgres.AdvanceQuery, "'"+slot+"'", b.text("pg_current_wal_flush_lsn()")))
+		b.exec(fmt.Sprintf(slots.AdvanceQuery, "'"+slot+"'", b.text("pg_current_wal_flush_lsn()")))
 		b.want(slotRows("peek", slot), rest)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/pgservices"
@@ -66,7 +66,7 @@ func TestSlotsKeepNothingForAStandbyThatIsAwayOrFarBehind(t *testing.T) {
 	eachVersion(t, func(t *testing.T, version int) {
 		a, b, c, up := newTrio(t, version)
 		slot := func(node, condition string) string {
-			return "exists (select from pg_replication_slots where slot_name = '" + postgres.SlotName(node) + "' and " + condition + ")"
+			return "exists (select from pg_replication_slots where slot_name = '" + slots.Name(node) + "' and " + condition + ")"
 		}
 		const unused = "not active and restart_lsn is null and xmin is null and wal_status is null"
 		b.tendUntil(slot("a", unused) + " and " + slot("c", unused) + " and " + slotCount + " = 2")
@@ -103,7 +103,7 @@ func TestSlotsKeepNothingForAStandbyThatIsAwayOrFarBehind(t *testing.T) {
 		slow, err := pgconn.ConnectConfig(a.ctx, &config.Config)
 		testkit.Must(t, err)
 		defer slow.Conn().Close()
-		slow.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION SLOT " + postgres.SlotName("c") + " " + a.text("select pg_current_wal_flush_lsn()")})
+		slow.Frontend().Send(&pgproto3.Query{String: "START_REPLICATION SLOT " + slots.Name("c") + " " + a.text("select pg_current_wal_flush_lsn()")})
 		testkit.Must(t, slow.Frontend().Flush())
 		a.await(slot("c", "active"))
 		write()
@@ -136,7 +136,7 @@ func TestAStandbyWaitsForItsSlot(t *testing.T) {
 		a, b := newNode(t, version, "a"), newNode(t, version, "b")
 		testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
 		up := a.promote(2, "b")
-		a.exec("select pg_drop_replication_slot('" + postgres.SlotName("b") + "')")
+		a.exec("select pg_drop_replication_slot('" + slots.Name("b") + "')")
 		b.rebuild(up)
 		done := a.wantStuck("create table t ()")
 		a.tendUntil(slotCount + " = 2")

@@ -13,6 +13,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -31,7 +32,7 @@ func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Sett
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
 		settled.Adopted, settled.Trial, settled.SortsOtherwise = s.isAdopted(), s.isTrial(), s.sortsOtherwise(ctx)
-		settled.Slots, settled.LacksSlots = s.countCopies(ctx)
+		settled.Slots, settled.LacksSlots = s.slots.CountCopies(ctx)
 		settled.Ahead, settled.Torn, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}
 	return settled, err
@@ -187,10 +188,10 @@ const wakePatience = 10 * time.Millisecond
 
 // Follow implements engine.Engine.
 func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
-	if err := errors.Join(s.keepAdopted(), s.markOutlivedSlots(), s.abandonShelves()); err != nil {
+	if err := errors.Join(s.keepAdopted(), s.slots.MarkOutlivedSlots(), s.abandonShelves()); err != nil {
 		return err
 	}
-	_ = s.dropTwinSlots(ctx, upstream.Name) // the quorum must not wait for that; doChores tries again, and reports
+	_ = s.slots.DropTwinSlots(ctx, upstream.Name) // the quorum must not wait for that; doChores tries again, and reports
 	settled := s.settled
 	if settled != nil && s.wal.IsNamesake(settled.Epoch, upstream.History) {
 		return fmt.Errorf("its timeline %d is not that epoch's", settled.Epoch)
@@ -217,5 +218,5 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	}
 	// The receiver ignores the last word. It keeps the login that copies failover slots from counting as a client's.
 	conninfo := s.conninfo(upstream.SQLAddr, pgnode.StandbyName(s.Opts.Name, upstream.Epoch)) + " replication=database"
-	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slotName(s.Opts.Name)}), s.Reload())
+	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slots.Name(s.Opts.Name)}), s.Reload())
 }

@@ -104,7 +104,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 	s.tendPriorities(ctx, instance)
 	s.hastenRetransmits()
-	s.tendSlots(ctx, instance)
+	s.slots.TendStandbys(ctx, instance)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !pgnode.Exists(s.unfinishedPath()) {
 		status.Unwritten = s.tendStamps()
@@ -113,7 +113,7 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendUnshared(instance, standby)
 		s.archive.Tend(&status, instance, standby, archiving)
 		s.tendSettings(&status, instance, standby, loaded)
-		s.tendFailoverSlots(&status, instance, standby)
+		s.slots.TendFailover(&status, instance, standby)
 	}
 	if !standby && (ungated != "" || s.bar.stands.Load()) {
 		go s.tendBar()
@@ -153,13 +153,13 @@ func (s *Server) doChores(paused bool) {
 	if err := s.readmitSettings(context.Background()); err != nil {
 		s.Opts.Log.Warn("cannot go back to the data directory's postgresql.conf", "error", err)
 	}
-	if err := s.dropStrandedSlots(context.Background()); err != nil {
+	if err := s.slots.DropStrandedSlots(context.Background()); err != nil {
 		s.Opts.Log.Warn("cannot drop a former primary's logical slots", "error", err)
 	}
-	if err := s.markTwinSlots(context.Background()); err != nil {
+	if err := s.slots.MarkTwinSlots(context.Background()); err != nil {
 		s.Opts.Log.Warn("cannot compare this standby's logical slots with the primary's", "error", err)
 	}
-	if err := s.boundSlots(context.Background()); err != nil {
+	if err := s.slots.Bound(context.Background()); err != nil {
 		s.Opts.Log.Warn("cannot bound the log that logical slots keep", "error", err)
 	}
 	if paused && s.outgrown() {

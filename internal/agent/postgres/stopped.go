@@ -98,7 +98,7 @@ func (l *ownLog) agesWithTables() bool {
 func (l *ownLog) isWhole() (bool, error) {
 	left, err := os.ReadFile(l.DataPath(stopFile))
 	if os.IsNotExist(err) {
-		return l.Led && l.slotsWith("state") != nil && l.agesWithTables(), nil
+		return l.Led && l.slots.With("state") != nil && l.agesWithTables(), nil
 	} else if err != nil {
 		return false, err
 	}

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -38,21 +38,21 @@ func (r retention) limit() int64 {
 	return r.kept - (r.kept-usual)/4
 }
 
-// boundSlots is a chore.
-func (s *Server) boundSlots(ctx context.Context) error {
-	settings, err := os.ReadFile(s.ServerPath(slotSettings))
-	if lowered := pgconf.Parse(settings)[slotLimit] != ""; err != nil || !lowered && s.slotsWith("state") == nil {
+// Bound is a chore.
+func (k *Keeper) Bound(ctx context.Context) error {
+	settings, err := os.ReadFile(k.ServerPath(SettingsFile))
+	if lowered := pgconf.Parse(settings)[slotLimit] != ""; err != nil || !lowered && k.With("state") == nil {
 		return nil //nolint:nilerr // an earlier release has started the server
 	}
-	if !s.failover.bounding.CompareAndSwap(false, true) {
+	if !k.bounding.CompareAndSwap(false, true) {
 		return nil
 	}
-	defer s.failover.bounding.Store(false)
+	defer k.bounding.Store(false)
 	var disk syscall.Statfs_t
-	if err := syscall.Statfs(s.LogDir(), &disk); err != nil {
+	if err := syscall.Statfs(k.LogDir(), &disk); err != nil {
 		return err
 	}
-	conn := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	conn := pgnode.Session{Config: k.Login, Rescue: k.Rescue}
 	defer conn.Close()
 	var slot string
 	r := retention{free: int64(disk.Bavail) * disk.Bsize, disk: int64(disk.Blocks) * disk.Bsize}
@@ -62,13 +62,13 @@ func (s *Server) boundSlots(ctx context.Context) error {
 	var limit *string
 	if r.limit() > 0 {
 		limit = new(pgconf.Megabytes(uint64(r.limit() >> 20)))
-		s.Opts.Log.Warn("invalidating a logical slot, whose log would fill the disk; its consumer must start from a new copy", "slot", slot, "kept_mb", r.kept>>20, "free_mb", r.free>>20)
+		k.Opts.Log.Warn("invalidating a logical slot, whose log would fill the disk; its consumer must start from a new copy", "slot", slot, "kept_mb", r.kept>>20, "free_mb", r.free>>20)
 	}
-	if err := s.failover.lock(ctx); err != nil {
+	if err := k.lock(ctx); err != nil {
 		return err
 	}
-	err = s.setSlotSetting(slotLimit, limit)
-	s.failover.mu.Unlock()
+	err = k.setSlotSetting(slotLimit, limit)
+	k.mu.Unlock()
 	if err != nil || limit == nil {
 		return err
 	}

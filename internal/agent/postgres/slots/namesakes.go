@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -16,8 +16,8 @@ const namesakesQuery = `select string_agg(application_name, ' ') filter (where p
  where lower(application_name) in (%s) and usename <> current_user`
 
 // endNamesakes terminates the senders that would pass for a member's. Only the agents log in as their role.
-func (s *Server) endNamesakes(ctx context.Context, members []string) {
-	epoch, _ := s.Epochs()
+func (k *Keeper) endNamesakes(ctx context.Context, members []string) {
+	epoch, _ := k.Epochs()
 	if epoch == 0 {
 		return
 	}
@@ -26,9 +26,9 @@ func (s *Server) endNamesakes(ctx context.Context, members []string) {
 		names = append(names, pgconf.Literal(strings.ToLower(pgnode.StandbyName(member, epoch))))
 	}
 	var ended *string
-	if err := s.status.Row(ctx, fmt.Sprintf(namesakesQuery, strings.Join(names, ",")), &ended); err != nil {
-		s.Opts.Log.Debug("cannot list the WAL senders", "error", err)
+	if err := k.host.Status.Row(ctx, fmt.Sprintf(namesakesQuery, strings.Join(names, ",")), &ended); err != nil {
+		k.Opts.Log.Debug("cannot list the WAL senders", "error", err)
 	} else if ended != nil {
-		s.Opts.Log.Warn("ended a replication connection that has a standby's name", "application_name", *ended)
+		k.Opts.Log.Warn("ended a replication connection that has a standby's name", "application_name", *ended)
 	}
 }

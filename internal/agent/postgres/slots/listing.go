@@ -1,4 +1,5 @@
-package postgres
+// Package slots looks after a server's replication slots: those of its standbys, and the logical ones that follow a failover.
+package slots
 
 import (
 	"bytes"
@@ -17,6 +18,7 @@ import (
 	"holdfast/internal/agent/logicalslot"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
@@ -31,8 +33,8 @@ import (
 // journal/change-streams.md has the reasons.
 
 const (
-	// slotSettings is the settings file for all of that.
-	slotSettings = "slots.conf"
+	// SettingsFile is the settings file for all of that.
+	SettingsFile = "slots.conf"
 	// idleSlotInterval is how often a server that has no failover slot is looked at.
 	idleSlotInterval = 500 * time.Millisecond
 
@@ -52,29 +54,47 @@ select array(select slot_name from wanted),
 	// From PostgreSQL 19 on, the last slot's drop ends decoding. A standby's copy is then invalid, and cannot be dropped until there is another slot.
 	decodesNow = `current_setting('effective_wal_level', true) is distinct from 'replica'`
 
-	slotStateQuery = `select ` + logicalslot.Possible + `, pg_is_in_recovery(),
+	StateQuery = `select ` + logicalslot.Possible + `, pg_is_in_recovery(),
   exists (select from pg_replication_slots where failover or synced and pg_is_in_recovery()) and ` + decodesNow + `
   or exists (select from pg_replication_origin where starts_with(roname, 'holdfast slot '))`
 )
 
-// failoverKeeper is the state of the work on failover slots.
-type failoverKeeper struct {
+// Host is what the engine lends to a Keeper.
+type Host struct {
+	Ops, Status *pgnode.Session             // each is used only in its owner's calls
+	IsClosed    func() bool                 // the standby takes no connections yet; it belongs to the ops
+	Barrier     func(context.Context) error // returns once the quorum has the log so far
+}
+
+// New starts nothing.
+func New(node *pgnode.Node, host Host) *Keeper {
+	return &Keeper{Node: node, wal: wal.Dir{Node: node}, host: host}
+}
+
+// Keeper is the state of the work on slots.
+type Keeper struct {
+	*pgnode.Node
+	wal  wal.Dir
+	host Host
+
+	standbys standbySlots
+
 	instance  string // whose slots are being watched; it belongs to Status, as does stop
 	stop      context.CancelFunc
-	promoting atomic.Bool // the copies are yet to be marked
+	Promoting atomic.Bool // the copies are yet to be marked
 	admitting atomic.Bool // see admitConsumers
-	bounding  atomic.Bool // see boundSlots
+	bounding  atomic.Bool // see Bound
 	needless  atomic.Bool // the instance decodes nothing
 	hadGate   atomic.Bool // when Status first saw the instance
 	copies    atomic.Pointer[copyState]
-	syncing   atomic.Pointer[context.CancelFunc] // see interruptSync
+	syncing   atomic.Pointer[context.CancelFunc] // see InterruptSync
 
-	// mu is held to change the listing or slotSettings, and throughout a change of the quorum.
+	// mu is held to change the listing or SettingsFile, and throughout a change of the quorum.
 	mu sync.Mutex
 }
 
 // lock can be given up, since the holder may be waiting for a frozen server.
-func (k *failoverKeeper) lock(ctx context.Context) (err error) {
+func (k *Keeper) lock(ctx context.Context) (err error) {
 	for err == nil && !k.mu.TryLock() {
 		err = wait.Sleep(ctx, time.Millisecond)
 	}
@@ -82,65 +102,64 @@ func (k *failoverKeeper) lock(ctx context.Context) (err error) {
 }
 
 // carriesSlots is false of a server that an earlier release has started, whose gate holds no consumer.
-func (s *Server) carriesSlots() bool {
-	settings, _ := os.ReadFile(s.ServerPath("postgresql.conf")) // it has been written at the start
-	return s.Tools.HasFailoverSlots() && bytes.Contains(settings, []byte(slotSettings))
+func (k *Keeper) carriesSlots() bool {
+	settings, _ := os.ReadFile(k.ServerPath("postgresql.conf")) // it has been written at the start
+	return k.Tools.HasFailoverSlots() && bytes.Contains(settings, []byte(SettingsFile))
 }
 
-// tendFailoverSlots is Status's part.
-func (s *Server) tendFailoverSlots(status *cluster.Status, instance string, standby bool) {
-	k := &s.failover
+// TendFailover is Status's part.
+func (k *Keeper) TendFailover(status *cluster.Status, instance string, standby bool) {
 	if k.instance != instance {
-		k.close()
+		k.Close()
 		var ctx context.Context
 		ctx, k.stop = context.WithCancel(context.Background())
 		k.instance = instance
 		k.copies.Store(nil)
 		k.needless.Store(false)
-		k.hadGate.Store(loggate.Above(s.Process.PID()) != 0)
-		go s.watchFailoverSlots(ctx, instance)
+		k.hadGate.Store(loggate.Above(k.Process.PID()) != 0)
+		go k.watchFailoverSlots(ctx, instance)
 	}
-	if standby && !s.Opts.ForReports {
+	if standby && !k.Opts.ForReports {
 		k.copies.Load().report(status)
 	}
 }
 
-func (k *failoverKeeper) close() {
+func (k *Keeper) Close() {
 	if k.instance = ""; k.stop != nil {
 		k.stop()
 	}
 }
 
 // watchFailoverSlots ends with the instance, or at once if that can have none.
-func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
-	if !s.carriesSlots() {
+func (k *Keeper) watchFailoverSlots(ctx context.Context, instance string) {
+	if !k.carriesSlots() {
 		return
 	}
-	conn := s.listingSession()
+	conn := k.ListingSession()
 	defer conn.Close()
 	var chooser standbyChooser
-	copier := slotCopier{Server: s}
-	for logged := ""; instance == s.Instance(); {
+	copier := slotCopier{Keeper: k}
+	for logged := ""; instance == k.Instance(); {
 		var decodes, standby, some bool
-		pause, err := pgnode.CheckInterval, conn.Row(ctx, slotStateQuery, &decodes, &standby, &some)
+		pause, err := pgnode.CheckInterval, conn.Row(ctx, StateQuery, &decodes, &standby, &some)
 		switch {
 		case err != nil:
 			err = nil // Status reports a server that does not answer
 		case !decodes:
-			s.failover.needless.Store(true)
+			k.needless.Store(true)
 			return
 		case !some:
-			s.failover.copies.Store(nil)
-			pause, err = idleSlotInterval, s.stopHoldingConsumers(ctx, conn, standby)
+			k.copies.Store(nil)
+			pause, err = idleSlotInterval, k.stopHoldingConsumers(ctx, conn, standby)
 		case standby:
-			err = errors.Join(s.turnConsumersAway(ctx, conn), copier.step(ctx, conn))
+			err = errors.Join(k.turnConsumersAway(ctx, conn), copier.step(ctx, conn))
 		default:
-			err = errors.Join(s.chooseStandbys(ctx, conn, &chooser), s.relist(ctx, conn))
-			s.admitConsumers(ctx)
+			err = errors.Join(k.chooseStandbys(ctx, conn, &chooser), k.Relist(ctx, conn))
+			k.admitConsumers(ctx)
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != logged {
 			logged = err.Error()
-			s.Opts.Log.Warn("cannot look after the failover slots", "error", err)
+			k.Opts.Log.Warn("cannot look after the failover slots", "error", err)
 		}
 		if wait.Sleep(ctx, pause) != nil {
 			return
@@ -148,67 +167,67 @@ func (s *Server) watchFailoverSlots(ctx context.Context, instance string) {
 	}
 }
 
-// listingSession does not wait for the standbys. Whatever rests on the listing has a barrier of its own.
-func (s *Server) listingSession() *pgnode.Session {
-	conn := pgnode.LocalSession(s.Admin())
-	conn.Rescue = s.Rescue
+// ListingSession does not wait for the standbys. Whatever rests on the listing has a barrier of its own.
+func (k *Keeper) ListingSession() *pgnode.Session {
+	conn := pgnode.LocalSession(k.Admin())
+	conn.Rescue = k.Rescue
 	return conn
 }
 
-// ListSlots implements engine.SlotCarrier.
-func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) {
-	if s.slotsWith("state") == nil && !pgnode.Exists(s.DataPath(loggate.Consumers)) || !s.carriesSlots() {
+// ListSlots is that of engine.SlotCarrier.
+func (k *Keeper) ListSlots(ctx context.Context) (cluster.Slots, error) {
+	if k.With("state") == nil && !pgnode.Exists(k.DataPath(loggate.Consumers)) || !k.carriesSlots() {
 		return cluster.Slots{}, nil
 	}
-	conn := s.listingSession()
+	conn := k.ListingSession()
 	defer conn.Close()
-	if err := s.relist(ctx, conn); err != nil {
+	if err := k.Relist(ctx, conn); err != nil {
 		return cluster.Slots{}, err
 	}
-	state, err := s.readCopies(ctx, conn)
+	state, err := k.readCopies(ctx, conn)
 	return state.slots(), err
 }
 
-// relist brings a primary's listing up to date. It leaves the last epoch's for dropStaleSlots to go by.
-func (s *Server) relist(ctx context.Context, conn *pgnode.Session) error {
-	if err := s.failover.lock(ctx); err != nil {
+// Relist brings a primary's listing up to date. It leaves the last epoch's for DropStaleSlots to go by.
+func (k *Keeper) Relist(ctx context.Context, conn *pgnode.Session) error {
+	if err := k.lock(ctx); err != nil {
 		return err
 	}
-	defer s.failover.mu.Unlock()
-	epoch, _ := s.Epochs()
-	if epoch == 0 || s.failover.promoting.Load() || s.slotsWith(staleMark) != nil {
+	defer k.mu.Unlock()
+	epoch, _ := k.Epochs()
+	if epoch == 0 || k.Promoting.Load() || k.With(StaleMark) != nil {
 		return nil
 	}
 	var names []string
 	if err := conn.Row(ctx, "select array(select slot_name::text from "+failoverSlots+")", &names); err != nil {
 		return err
 	}
-	known := s.slotsWith(listedMark)
+	known := k.With(listedMark)
 	isKnown := func(slot string) bool { return slices.Contains(known, slot) }
-	gated, err := s.holdsConsumers()
+	gated, err := k.holdsConsumers()
 	if err != nil {
 		return err
 	}
 	some := len(names) > 0 && gated
 	if some {
-		if err := cmp.Or(s.holdConsumers(), s.addMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
+		if err := cmp.Or(k.holdConsumers(), k.AddMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
 			return err
 		}
 	}
 	if err := conn.Row(ctx, fmt.Sprintf(relistQuery, epoch, pgconf.Literal(strings.Join(known, " ")), some), &names, nil, nil); err != nil {
 		return err
 	}
-	return s.changeMarks(seenMark, listedMark, slices.DeleteFunc(names, isKnown))
+	return k.changeMarks(seenMark, listedMark, slices.DeleteFunc(names, isKnown))
 }
 
 var errDying = errors.New("the server is ending with its gate")
 
 // holdsConsumers is false only of a server that goes on without a working gate. One whose gate has been killed is an orphan
 // until it has died too. It lets no consumer begin, so its listing stays true.
-func (s *Server) holdsConsumers() (bool, error) {
-	if s.Ungated() == "" {
+func (k *Keeper) holdsConsumers() (bool, error) {
+	if k.Ungated() == "" {
 		return true, nil
-	} else if s.failover.hadGate.Load() && loggate.Above(s.Process.PID()) == 0 {
+	} else if k.hadGate.Load() && loggate.Above(k.Process.PID()) == 0 {
 		return false, errDying
 	}
 	return false, nil
@@ -216,22 +235,22 @@ func (s *Server) holdsConsumers() (bool, error) {
 
 // inheritedSlots names the slots of a new primary whose consumers have read nothing beyond its fork.
 // An epoch lists them before it opens. A winner that died before that has let no consumer begin. A founding has no quorum to prove anything.
-func (s *Server) inheritedSlots(ctx context.Context, conn *pgnode.Session) (names []string, err error) {
-	if !s.carriesSlots() {
+func (k *Keeper) inheritedSlots(ctx context.Context, conn *pgnode.Session) (names []string, err error) {
+	if !k.carriesSlots() {
 		return nil, nil
 	}
-	epoch, _ := s.Epochs()
-	history, err := s.wal.ReadHistory(epoch)
+	epoch, _ := k.Epochs()
+	history, err := k.wal.ReadHistory(epoch)
 	if err != nil || len(history) < 2 {
 		return nil, err
 	}
-	state, err := s.readCopies(ctx, conn)
+	state, err := k.readCopies(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	for _, slot := range state.has {
 		if last := history[len(history)-2].Epoch; slot.Epoch < last || cluster.Founds(last, epoch) {
-			if record, err := s.Opts.Record(ctx); err != nil {
+			if record, err := k.Opts.Record(ctx); err != nil {
 				return nil, err
 			} else if slot.Epoch < record.Epoch || record.Epoch == 0 {
 				continue
@@ -242,17 +261,17 @@ func (s *Server) inheritedSlots(ctx context.Context, conn *pgnode.Session) (name
 	return names, nil
 }
 
-// firstSlotSettings lets no consumer read anything after a promotion, until chooseStandbys has run.
-func (s *Server) firstSlotSettings() string {
-	if !s.Tools.HasFailoverSlots() {
+// FirstSettings lets no consumer read anything after a promotion, until chooseStandbys has run.
+func (k *Keeper) FirstSettings() string {
+	if !k.Tools.HasFailoverSlots() {
 		return ""
 	}
 	return pgconf.Format(map[string]string{pgconf.AwaitedSlots: noStandby, "sync_replication_slots": "off"})
 }
 
 // setSlotSetting removes it if value is nil. The caller holds the keeper's lock.
-func (s *Server) setSlotSetting(name string, value *string) error {
-	text, err := os.ReadFile(s.ServerPath(slotSettings))
+func (k *Keeper) setSlotSetting(name string, value *string) error {
+	text, err := os.ReadFile(k.ServerPath(SettingsFile))
 	if err != nil {
 		return err
 	}
@@ -264,5 +283,5 @@ func (s *Server) setSlotSetting(name string, value *string) error {
 	if settings[name] == before {
 		return nil
 	}
-	return errors.Join(s.Tools.WriteQuickly(s.ServerPath(slotSettings), string(settings.Text())), s.Reload())
+	return errors.Join(k.Tools.WriteQuickly(k.ServerPath(SettingsFile), string(settings.Text())), k.Reload())
 }

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"cmp"
@@ -40,7 +40,7 @@ const (
   from ` + listed + ` left join ` + failoverSlots + ` on slot_name = name and confirmed_flush_lsn >= since`
 
 	// A consumer that has been sent one transaction again needs all that follow it, or it keeps the older values.
-	advanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'
+	AdvanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'
   and (select total_txns = 0 and stats_reset is null from pg_stat_get_replication_slot(%[1]s))`
 )
 
@@ -63,13 +63,13 @@ type copyState struct {
 }
 
 // readCopies counts only those that a consumer could go on with.
-func (s *Server) readCopies(ctx context.Context, conn *pgnode.Session) (*copyState, error) {
+func (k *Keeper) readCopies(ctx context.Context, conn *pgnode.Session) (*copyState, error) {
 	state := &copyState{since: time.Now()}
 	var entries []listedCopy
 	var lacks []string
 	err := conn.Row(ctx, copiesQuery, &entries, &state.logEnd)
 	for _, entry := range entries {
-		if entry.Confirmed != 0 && s.isWhole(entry.slotSpan) {
+		if entry.Confirmed != 0 && k.isWhole(entry.slotSpan) {
 			state.has = append(state.has, entry)
 		} else {
 			lacks = append(lacks, entry.Name)
@@ -86,16 +86,16 @@ func (c *copyState) slots() (slots cluster.Slots) {
 	return slots
 }
 
-// countCopies is for a vote. The last look may be from before the end of replay, or there may have been none since the server started.
-func (s *Server) countCopies(ctx context.Context) (has int, lacksAny bool) {
-	if s.failover.needless.Load() || !s.carriesSlots() || s.isClosed() {
+// CountCopies is for a vote. The last look may be from before the end of replay, or there may have been none since the server started.
+func (k *Keeper) CountCopies(ctx context.Context) (has int, lacksAny bool) {
+	if k.needless.Load() || !k.carriesSlots() || k.host.IsClosed() {
 		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncInterval)
 	defer cancel()
-	state, err := s.readCopies(ctx, &s.ops)
+	state, err := k.readCopies(ctx, k.host.Ops)
 	if len(state.has) > 0 {
-		err = s.holdConsumers() // if it wins, none begins before the listing is its own
+		err = k.holdConsumers() // if it wins, none begins before the listing is its own
 	}
 	return len(state.has), err != nil || state.lacksAny()
 }
@@ -118,7 +118,7 @@ func (c *copyState) report(status *cluster.Status) {
 
 // slotCopier belongs to watchFailoverSlots.
 type slotCopier struct {
-	*Server
+	*Keeper
 	syncedAt time.Time
 	failure  error
 }
@@ -134,7 +134,7 @@ func (c *slotCopier) step(ctx context.Context, conn *pgnode.Session) error {
 	}
 	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.failover.syncing.Store(&cancel)
+	c.syncing.Store(&cancel)
 	if _, follows := c.Epochs(); follows != leader.Upstream.Epoch {
 		return nil
 	}
@@ -154,14 +154,14 @@ func (c *slotCopier) look(ctx context.Context, conn *pgnode.Session) (*copyState
 		c.Opts.Log.Debug("cannot mark a slot's copy", "error", err) // a promotion would only end more sessions
 	}
 	state.failure, state.missed = c.failure, map[string]time.Time{}
-	last := cmp.Or(c.failover.copies.Load(), state)
+	last := cmp.Or(c.copies.Load(), state)
 	if last.lacks == state.lacks {
 		state.since = last.since
 	}
 	for name := range strings.FieldsSeq(state.lacks) {
 		state.missed[name] = cmp.Or(last.missed[name], state.since)
 	}
-	c.failover.copies.Store(state)
+	c.copies.Store(state)
 	return state, nil
 }
 
@@ -170,7 +170,7 @@ func (c *slotCopier) sync(ctx context.Context, conn *pgnode.Session, primary clu
 	if err != nil {
 		return err
 	}
-	err = c.dropStrandedSlots(ctx)
+	err = c.DropStrandedSlots(ctx)
 	if after, failure := c.look(ctx, conn); failure != nil || len(after.has) < len(originals) || after.lacksAny() {
 		anchor, failure := c.Replicate(ctx)
 		if failure != nil {
@@ -198,7 +198,7 @@ func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, sta
 		// The consumer had confirmed more to the last primary than this one knows of. PostgreSQL stops at such a copy, and leaves the rest.
 		i := slices.IndexFunc(state.has, func(own listedCopy) bool { return own.Name == slot.Name && own.Confirmed > slot.Confirmed })
 		if i >= 0 && c.failure != nil {
-			remedies = append(remedies, fmt.Sprintf(advanceQuery, pgconf.Literal(slot.Name), state.has[i].Confirmed))
+			remedies = append(remedies, fmt.Sprintf(AdvanceQuery, pgconf.Literal(slot.Name), state.has[i].Confirmed))
 		}
 	}
 	// A slot's restart_lsn moves only to such a record, which a server logs every 15 s at most.
@@ -214,8 +214,8 @@ func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, sta
 }
 
 // withinLog leaves out the slots whose log this node lacks.
-func (s *Server) withinLog(originals []original) []original {
-	oldest := s.wal.OldestKept()
+func (k *Keeper) withinLog(originals []original) []original {
+	oldest := k.wal.OldestKept()
 	return slices.DeleteFunc(slices.Clone(originals), func(slot original) bool { return slot.Restart < oldest })
 }
 
@@ -231,8 +231,8 @@ func syncSlots(ctx context.Context, conn *pgnode.Session) error {
 	})
 }
 
-// interruptSync is for a standby that no longer follows.
-func (k *failoverKeeper) interruptSync() {
+// InterruptSync is for a standby that no longer follows.
+func (k *Keeper) InterruptSync() {
 	if cancel := k.syncing.Swap(nil); cancel != nil {
 		(*cancel)()
 	}

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -45,16 +45,16 @@ type original struct {
 // birthMark says that the original was made at that restart_lsn, and so needs no snapshot there.
 func (slot slotSpan) birthMark() string { return fmt.Sprintf("holdfast.made.%X", uint64(slot.Restart)) }
 
-func (s *Server) snapshotPath(at cluster.LSN) string {
-	return s.DataPath("pg_logical", "snapshots", fmt.Sprintf("%X-%X.snap", uint32(at>>32), uint32(at)))
+func (k *Keeper) snapshotPath(at cluster.LSN) string {
+	return k.DataPath("pg_logical", "snapshots", fmt.Sprintf("%X-%X.snap", uint32(at>>32), uint32(at)))
 }
 
 // isWhole reports whether this node's slot is proved to send every change of each transaction.
-func (s *Server) isWhole(slot slotSpan) bool {
-	if pgnode.Exists(s.markPath(slot.Name, exposedMark)) {
+func (k *Keeper) isWhole(slot slotSpan) bool {
+	if pgnode.Exists(k.markPath(slot.Name, exposedMark)) {
 		return false
 	}
-	return pgnode.Exists(s.snapshotPath(slot.Restart)) || pgnode.Exists(s.markPath(slot.Name, slot.birthMark())) || pgnode.Exists(s.markPath(slot.Name, listedMark))
+	return pgnode.Exists(k.snapshotPath(slot.Restart)) || pgnode.Exists(k.markPath(slot.Name, slot.birthMark())) || pgnode.Exists(k.markPath(slot.Name, listedMark))
 }
 
 func readOriginals(ctx context.Context, primary *pgnode.Session, before cluster.LSN) (originals []original, err error) {
@@ -63,16 +63,16 @@ func readOriginals(ctx context.Context, primary *pgnode.Session, before cluster.
 }
 
 // withSnapshots gives the copies what isWhole asks for. A restartpoint may remove a file that no copy needs yet, and then the next call stores it again.
-func (s *Server) withSnapshots(originals []original, copySlots func() error) (err error) {
+func (k *Keeper) withSnapshots(originals []original, copySlots func() error) (err error) {
 	for _, slot := range originals {
-		if path := s.snapshotPath(slot.Restart); slot.Snapshot != nil && !pgnode.Exists(path) {
-			err = errors.Join(err, s.Tools.Write(path, slot.Snapshot))
+		if path := k.snapshotPath(slot.Restart); slot.Snapshot != nil && !pgnode.Exists(path) {
+			err = errors.Join(err, k.Tools.Write(path, slot.Snapshot))
 		}
 	}
 	err = errors.Join(err, copySlots())
 	for _, slot := range originals {
 		if slot.Snapshot == nil {
-			err = errors.Join(err, s.addMarks(slot.birthMark(), []string{slot.Name}))
+			err = errors.Join(err, k.AddMarks(slot.birthMark(), []string{slot.Name}))
 		}
 	}
 	return err

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"cmp"
@@ -57,11 +57,11 @@ func (c *standbyChooser) choose(now time.Time, need int, present []string, flush
 	return best
 }
 
-func (s *Server) chooseStandbys(ctx context.Context, conn *pgnode.Session, c *standbyChooser) error {
-	if err := s.failover.lock(ctx); err != nil {
+func (k *Keeper) chooseStandbys(ctx context.Context, conn *pgnode.Session, c *standbyChooser) error {
+	if err := k.lock(ctx); err != nil {
 		return err
 	}
-	defer s.failover.mu.Unlock()
+	defer k.mu.Unlock()
 	var need int
 	var present []string
 	var flushed map[string]cluster.LSN
@@ -69,19 +69,19 @@ func (s *Server) chooseStandbys(ctx context.Context, conn *pgnode.Session, c *st
 		return err
 	}
 	if chosen := c.choose(time.Now(), need, present, flushed); !slices.Equal(chosen, present) {
-		return s.setSlotSetting(pgconf.AwaitedSlots, new(strings.Join(chosen, ",")))
+		return k.setSlotSetting(pgconf.AwaitedSlots, new(strings.Join(chosen, ",")))
 	}
 	return nil
 }
 
-// withoutChosenStandbys is for a change of the quorum, after which they may no longer be enough.
-func (s *Server) withoutChosenStandbys(ctx context.Context, change func() error) error {
-	if err := s.failover.lock(ctx); err != nil {
+// WithoutChosenStandbys is for a change of the quorum, after which they may no longer be enough.
+func (k *Keeper) WithoutChosenStandbys(ctx context.Context, change func() error) error {
+	if err := k.lock(ctx); err != nil {
 		return err
 	}
-	defer s.failover.mu.Unlock()
-	if s.carriesSlots() {
-		if err := s.setSlotSetting(pgconf.AwaitedSlots, new(noStandby)); err != nil {
+	defer k.mu.Unlock()
+	if k.carriesSlots() {
+		if err := k.setSlotSetting(pgconf.AwaitedSlots, new(noStandby)); err != nil {
 			return err
 		}
 	}
@@ -89,32 +89,32 @@ func (s *Server) withoutChosenStandbys(ctx context.Context, change func() error)
 }
 
 // holdConsumers has the gate do so from now on, and after any restart.
-func (s *Server) holdConsumers() error {
-	dir := s.DataPath(loggate.Consumers)
+func (k *Keeper) holdConsumers() error {
+	dir := k.DataPath(loggate.Consumers)
 	if pgnode.Exists(dir) {
 		return nil
 	}
 	draft := dir + ".new"
-	return cmp.Or(os.MkdirAll(draft, 0o700), s.Tools.Own(draft), os.Rename(draft, dir), pgnode.SyncDir(s.Opts.DataDir))
+	return cmp.Or(os.MkdirAll(draft, 0o700), k.Tools.Own(draft), os.Rename(draft, dir), pgnode.SyncDir(k.Opts.DataDir))
 }
 
 // stopHoldingConsumers is for a server that has no failover slot and lists none. The quorum must know that first.
-func (s *Server) stopHoldingConsumers(ctx context.Context, conn *pgnode.Session, standby bool) error {
-	dir := s.DataPath(loggate.Consumers)
+func (k *Keeper) stopHoldingConsumers(ctx context.Context, conn *pgnode.Session, standby bool) error {
+	dir := k.DataPath(loggate.Consumers)
 	if !pgnode.Exists(dir) {
 		return nil
 	}
 	if !standby {
-		if err := s.commitBarrier(ctx); err != nil {
+		if err := k.host.Barrier(ctx); err != nil {
 			return err
 		}
 	}
-	if err := s.failover.lock(ctx); err != nil {
+	if err := k.lock(ctx); err != nil {
 		return err
 	}
-	defer s.failover.mu.Unlock()
+	defer k.mu.Unlock()
 	var some bool
-	if err := conn.Row(ctx, slotStateQuery, nil, nil, &some); some || err != nil {
+	if err := conn.Row(ctx, StateQuery, nil, nil, &some); some || err != nil {
 		return err
 	}
 	if err := os.RemoveAll(dir); !errors.Is(err, syscall.ENOTEMPTY) { // another has just come, and goes next time
@@ -123,46 +123,46 @@ func (s *Server) stopHoldingConsumers(ctx context.Context, conn *pgnode.Session,
 	return nil
 }
 
-func (s *Server) heldConsumers() []fs.DirEntry {
-	held, _ := os.ReadDir(s.DataPath(loggate.Consumers)) // there need be no such directory
+func (k *Keeper) heldConsumers() []fs.DirEntry {
+	held, _ := os.ReadDir(k.DataPath(loggate.Consumers)) // there need be no such directory
 	return held
 }
 
 // admitConsumers lets those go on that a primary's gate holds, once the quorum has the listing and all log that they can know of.
 // It does not wait for that.
-func (s *Server) admitConsumers(ctx context.Context) {
-	if s.failover.admitting.Load() { // a file that is listed meanwhile may go, and come again for the process's next command
+func (k *Keeper) admitConsumers(ctx context.Context) {
+	if k.admitting.Load() { // a file that is listed meanwhile may go, and come again for the process's next command
 		return
 	}
-	held := s.heldConsumers()
-	if len(held) == 0 || s.failover.promoting.Load() || !s.failover.admitting.CompareAndSwap(false, true) {
+	held := k.heldConsumers()
+	if len(held) == 0 || k.Promoting.Load() || !k.admitting.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
-		defer s.failover.admitting.Store(false)
-		err := s.commitBarrier(ctx)
+		defer k.admitting.Store(false)
+		err := k.host.Barrier(ctx)
 		for _, consumer := range held {
 			if err == nil {
-				err = pgnode.RemoveIfExists(s.DataPath(loggate.Consumers, consumer.Name()))
+				err = pgnode.RemoveIfExists(k.DataPath(loggate.Consumers, consumer.Name()))
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			s.Opts.Log.Warn("a logical slot's consumer has to wait", "error", err)
+			k.Opts.Log.Warn("a logical slot's consumer has to wait", "error", err)
 			time.Sleep(pgnode.RetryPause)
 		}
 	}()
 }
 
 // turnConsumersAway is for a former primary. As a standby it would send them the end of its log, which the quorum may lack.
-func (s *Server) turnConsumersAway(ctx context.Context, conn *pgnode.Session) error {
-	for _, consumer := range s.heldConsumers() {
+func (k *Keeper) turnConsumersAway(ctx context.Context, conn *pgnode.Session) error {
+	for _, consumer := range k.heldConsumers() {
 		pid, slot, _ := strings.Cut(consumer.Name(), ".")
 		var standby bool
 		if err := conn.Row(ctx, `select pg_is_in_recovery(), count(pg_terminate_backend(pid)) from pg_stat_get_wal_senders(), pg_replication_slots
 			where failover and pid::text = `+pgconf.Literal(pid)+` and slot_name = `+pgconf.Literal(slot), &standby, nil); err != nil || !standby {
 			return err
 		}
-		if err := pgnode.RemoveIfExists(s.DataPath(loggate.Consumers, consumer.Name())); err != nil {
+		if err := pgnode.RemoveIfExists(k.DataPath(loggate.Consumers, consumer.Name())); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -54,8 +54,8 @@ func readHorizon(ctx context.Context, conn *pgnode.Session) (now horizon, needs 
 }
 
 // markHorizons gives each new copy its mark.
-func (s *Server) markHorizons(ctx context.Context, conn *pgnode.Session, copies []listedCopy) error {
-	copies = slices.DeleteFunc(slices.Clone(copies), func(slot listedCopy) bool { return pgnode.Exists(s.markPath(slot.Name, horizonMark)) })
+func (k *Keeper) markHorizons(ctx context.Context, conn *pgnode.Session, copies []listedCopy) error {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(slot listedCopy) bool { return pgnode.Exists(k.markPath(slot.Name, horizonMark)) })
 	if len(copies) == 0 {
 		return nil
 	}
@@ -65,63 +65,63 @@ func (s *Server) markHorizons(ctx context.Context, conn *pgnode.Session, copies 
 	}
 	mark, _ := json.Marshal(now) // it is plain data
 	for _, slot := range copies {
-		err = errors.Join(err, s.Tools.WriteQuickly(s.markPath(slot.Name, horizonMark), string(mark)))
+		err = errors.Join(err, k.Tools.WriteQuickly(k.markPath(slot.Name, horizonMark), string(mark)))
 	}
 	return err
 }
 
 // markedHorizon takes a copy whose mark is missing or torn to have been made just now.
-func (s *Server) markedHorizon(slot string, now horizon) (marked horizon) {
-	if mark, err := os.ReadFile(s.markPath(slot, horizonMark)); err != nil || json.Unmarshal(mark, &marked) != nil {
+func (k *Keeper) markedHorizon(slot string, now horizon) (marked horizon) {
+	if mark, err := os.ReadFile(k.markPath(slot, horizonMark)); err != nil || json.Unmarshal(mark, &marked) != nil {
 		return now
 	}
 	return marked
 }
 
 // exposedCopies returns when each copy was made whose catalog rows an earlier session could prune.
-func (s *Server) exposedCopies(ctx context.Context) (map[string]time.Time, error) {
-	now, needs, err := readHorizon(ctx, &s.ops)
+func (k *Keeper) exposedCopies(ctx context.Context) (map[string]time.Time, error) {
+	now, needs, err := readHorizon(ctx, k.host.Ops)
 	made := map[string]time.Time{}
 	for slot, xmin := range needs {
 		// One that this node has had as a primary was there when the server started.
-		if then := s.markedHorizon(slot, now); xmin < then.Xmax && !pgnode.Exists(s.markPath(slot, listedMark)) {
+		if then := k.markedHorizon(slot, now); xmin < then.Xmax && !pgnode.Exists(k.markPath(slot, listedMark)) {
 			made[slot] = then.At
 		}
 	}
 	return made, err
 }
 
-// endEarlyReaders comes before a promotion. If one will not go, the copies that it could spoil no longer count.
-func (s *Server) endEarlyReaders(ctx context.Context) error {
-	if s.failover.needless.Load() || s.slotsWith("state") == nil || !s.carriesSlots() || s.isClosed() {
+// EndEarlyReaders comes before a promotion. If one will not go, the copies that it could spoil no longer count.
+func (k *Keeper) EndEarlyReaders(ctx context.Context) error {
+	if k.needless.Load() || k.With("state") == nil || !k.carriesSlots() || k.host.IsClosed() {
 		return nil
 	}
-	made, err := s.exposedCopies(ctx)
+	made, err := k.exposedCopies(ctx)
 	if err != nil || len(made) == 0 {
 		return err
 	}
 	until := slices.MaxFunc(slices.Collect(maps.Values(made)), time.Time.Compare)
-	s.Opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
-	oldest, err := s.endSessions(ctx, until)
+	k.Opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
+	oldest, err := k.endSessions(ctx, until)
 	if err != nil || oldest == nil {
 		return err
 	}
-	if made, err = s.exposedCopies(ctx); err != nil { // another may have been finished meanwhile
+	if made, err = k.exposedCopies(ctx); err != nil { // another may have been finished meanwhile
 		return err
 	}
 	maps.DeleteFunc(made, func(_ string, at time.Time) bool { return at.Before(*oldest) })
 	lost := slices.Sorted(maps.Keys(made))
-	s.Opts.Log.Warn("giving up failover slots, since a session that could prune their catalog rows does not end", "slots", lost, "backend_start", *oldest)
-	return s.addMarks(exposedMark, lost)
+	k.Opts.Log.Warn("giving up failover slots, since a session that could prune their catalog rows does not end", "slots", lost, "backend_start", *oldest)
+	return k.AddMarks(exposedMark, lost)
 }
 
 // endSessions ends those that had begun by then, and returns the start of the oldest that has outlasted exitPatience.
 // The agent's own are among them, and log in again.
-func (s *Server) endSessions(ctx context.Context, until time.Time) (oldest *time.Time, err error) {
+func (k *Keeper) endSessions(ctx context.Context, until time.Time) (oldest *time.Time, err error) {
 	for began := time.Now(); ; {
 		var pids []int
 		late := time.Since(began) > exitPatience
-		err = s.ops.Row(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)), &pids, &oldest, nil)
+		err = k.host.Ops.Row(ctx, fmt.Sprintf(endReadersQuery, until.Format(time.RFC3339Nano)), &pids, &oldest, nil)
 		// A full server has room again only once one of them has exited.
 		if late || len(pids) == 0 && !pgnode.HasCode(err, tooManyConnections) {
 			return oldest, err

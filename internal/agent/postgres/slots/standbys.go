@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -32,8 +32,8 @@ const (
 	slotPrefix = loggate.SlotPrefix
 )
 
-// slotName allows for a slot's name being shorter than a node's, and having no hyphen.
-func slotName(node string) string {
+// Name allows for a slot's name being shorter than a node's, and having no hyphen.
+func Name(node string) string {
 	return fmt.Sprintf("%s%.36s_%08x", slotPrefix, strings.ReplaceAll(node, "-", "_"), crc32.ChecksumIEEE([]byte(node)))
 }
 
@@ -56,30 +56,30 @@ select array_agg(slot_name::text),
            > pg_size_bytes(current_setting('wal_keep_size')) + pg_size_bytes(current_setting('max_wal_size')))
   from (select *, slot_name not in (select slot_name from needed) as spare from slots) judged`
 
-// slotKeeper is the state of the work on slots that Status starts.
-type slotKeeper struct {
+// standbySlots is the state of the work on those.
+type standbySlots struct {
 	checkedAt  time.Time
 	checkedFor []string // the server's instance, and the members
 	changing   atomic.Bool
 }
 
-// tendSlots makes its changes beside Status, since they wait for the disk.
-func (s *Server) tendSlots(ctx context.Context, instance string) {
-	k, members := &s.slots, s.Opts.Members()
+// TendStandbys makes its changes beside Status, since they wait for the disk.
+func (k *Keeper) TendStandbys(ctx context.Context, instance string) {
+	own, members := &k.standbys, k.Opts.Members()
 	subject := append([]string{instance}, members...)
-	if len(members) == 0 || k.changing.Load() || time.Since(k.checkedAt) < pgnode.CheckInterval && slices.Equal(subject, k.checkedFor) {
+	if len(members) == 0 || own.changing.Load() || time.Since(own.checkedAt) < pgnode.CheckInterval && slices.Equal(subject, own.checkedFor) {
 		return
 	}
-	k.checkedAt, k.checkedFor = time.Now(), subject
-	s.endNamesakes(ctx, members)
+	own.checkedAt, own.checkedFor = time.Now(), subject
+	k.endNamesakes(ctx, members)
 	var all, idle, used, behind, wanted, names, slots []string
 	for _, member := range members {
-		if member != s.Opts.Name {
-			wanted, names, slots = append(wanted, slotName(member)), append(names, pgconf.Literal(member)), append(slots, pgconf.Literal(slotName(member)))
+		if member != k.Opts.Name {
+			wanted, names, slots = append(wanted, Name(member)), append(names, pgconf.Literal(member)), append(slots, pgconf.Literal(Name(member)))
 		}
 	}
-	if err := s.status.Row(ctx, fmt.Sprintf(slotsQuery, strings.Join(names, ","), strings.Join(slots, ",")), &all, &idle, &used, &behind); err != nil {
-		s.Opts.Log.Debug("cannot list the replication slots", "error", err)
+	if err := k.host.Status.Row(ctx, fmt.Sprintf(slotsQuery, strings.Join(names, ","), strings.Join(slots, ",")), &all, &idle, &used, &behind); err != nil {
+		k.Opts.Log.Debug("cannot list the replication slots", "error", err)
 		return
 	}
 	drop := slices.DeleteFunc(idle, func(slot string) bool { return slices.Contains(wanted, slot) && !slices.Contains(used, slot) })
@@ -89,25 +89,25 @@ func (s *Server) tendSlots(ctx context.Context, instance string) {
 	if len(drop)+len(behind)+len(create) == 0 {
 		return
 	}
-	k.changing.Store(true)
+	own.changing.Store(true)
 	go func() {
-		defer k.changing.Store(false)
-		if err := s.changeSlots(drop, behind, create); err != nil && instance == s.Instance() {
-			s.Opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
+		defer own.changing.Store(false)
+		if err := k.changeSlots(drop, behind, create); err != nil && instance == k.Instance() {
+			k.Opts.Log.Warn("cannot renew the standbys' replication slots", "error", err)
 			time.Sleep(pgnode.RetryPause)
 		}
 	}()
 }
 
 // changeSlots ends with the server at the latest. It goes on after a failure, so that one slot does not hold up the rest.
-func (s *Server) changeSlots(drop, behind, create []string) (err error) {
-	ctx, conn := context.Background(), pgnode.Session{Config: s.Login}
+func (k *Keeper) changeSlots(drop, behind, create []string) (err error) {
+	ctx, conn := context.Background(), pgnode.Session{Config: k.Login}
 	defer conn.Close()
 	for _, slot := range drop {
 		err = errors.Join(err, conn.Exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active and slot_name = "+pgconf.Literal(slot)))
 	}
 	for _, slot := range behind {
-		s.Opts.Log.Warn("a standby is too far behind for its log to be kept", "slot", slot)
+		k.Opts.Log.Warn("a standby is too far behind for its log to be kept", "slot", slot)
 		attempt, cancel := context.WithTimeout(ctx, pgnode.Patience)
 		err = errors.Join(err, conn.Await(attempt, `select count(case when active then pg_terminate_backend(active_pid)::text
 			else pg_drop_replication_slot(slot_name)::text end) = 0 from pg_replication_slots where slot_name = `+pgconf.Literal(slot)))
@@ -130,12 +130,12 @@ func (s *Server) changeSlots(drop, behind, create []string) (err error) {
 	return err
 }
 
-// makeRoomForSlots adds a slot for every sender to the number that the user has asked
+// MakeRoom adds a slot for every sender to the number that the user has asked
 // for, wherever that was. Only the command line would outrank ALTER SYSTEM.
-func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string, error) {
+func (k *Keeper) MakeRoom(ctx context.Context, args []string) ([]string, error) {
 	room := 0
 	for _, name := range []string{"max_replication_slots", "max_wal_senders"} {
-		value, known, err := s.SettingAtStart(ctx, name, args)
+		value, known, err := k.SettingAtStart(ctx, name, args)
 		if !known {
 			return args, err
 		}
@@ -148,9 +148,9 @@ func (s *Server) makeRoomForSlots(ctx context.Context, args []string) ([]string,
 	return append(args, "-c", "max_replication_slots="+strconv.Itoa(room)), nil
 }
 
-// removeSlots is for a server that has stopped. Whatever starts it next may have no room for them, or never drop them.
-func (s *Server) removeSlots() (err error) {
-	slots, _ := filepath.Glob(s.DataPath("pg_replslot", slotPrefix+"*")) // fails only on a bad pattern
+// Remove is for a server that has stopped. Whatever starts it next may have no room for them, or never drop them.
+func (k *Keeper) Remove() (err error) {
+	slots, _ := filepath.Glob(k.DataPath("pg_replslot", slotPrefix+"*")) // fails only on a bad pattern
 	for _, path := range slots {
 		// The server deletes a half-removed slot under this name, and would not start with one under its own.
 		doomed := strings.TrimSuffix(path, ".tmp") + ".tmp"

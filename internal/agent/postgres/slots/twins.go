@@ -1,4 +1,4 @@
-package postgres
+package slots
 
 import (
 	"context"
@@ -21,19 +21,19 @@ const twinMark = "holdfast.twin."
 const ownLogicalSlots = `select array(select slot_name::text from pg_replication_slots s
   where slot_type = 'logical' and not temporary and not (pg_is_in_recovery() and to_jsonb(s) @> '{"synced": true}'))`
 
-// markTwinSlots asks the primary only if this standby has a logical slot of its own.
-func (s *Server) markTwinSlots(ctx context.Context) error {
-	leader := s.Opts.Leader()
-	if _, follows := s.Epochs(); leader == nil || follows == 0 || follows != leader.Upstream.Epoch || s.slotsWith("state") == nil {
+// MarkTwinSlots asks the primary only if this standby has a logical slot of its own.
+func (k *Keeper) MarkTwinSlots(ctx context.Context) error {
+	leader := k.Opts.Leader()
+	if _, follows := k.Epochs(); leader == nil || follows == 0 || follows != leader.Upstream.Epoch || k.With("state") == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pgnode.ChoreInterval)
 	defer cancel()
 	var own, theirs []string
-	if err := errors.Join(s.dropTwinSlots(ctx, leader.Upstream.Name), pgnode.Once(ctx, s.Login, ownLogicalSlots, &own)); err != nil || len(own) == 0 {
+	if err := errors.Join(k.DropTwinSlots(ctx, leader.Upstream.Name), pgnode.Once(ctx, k.Login, ownLogicalSlots, &own)); err != nil || len(own) == 0 {
 		return err
 	}
-	config, err := s.ConnConfig(leader.Upstream.SQLAddr)
+	config, err := k.ConnConfig(leader.Upstream.SQLAddr)
 	if err != nil {
 		return err
 	}
@@ -43,25 +43,25 @@ func (s *Server) markTwinSlots(ctx context.Context) error {
 	mark := twinMark + leader.Upstream.Name
 	for _, slot := range own {
 		if slices.Contains(theirs, slot) {
-			err = errors.Join(err, s.addMarks(mark, []string{slot}))
+			err = errors.Join(err, k.AddMarks(mark, []string{slot}))
 		} else {
-			err = errors.Join(err, pgnode.RemoveIfExists(s.markPath(slot, mark)))
+			err = errors.Join(err, pgnode.RemoveIfExists(k.markPath(slot, mark)))
 		}
 	}
 	return err
 }
 
-// dropTwinSlots drops those whose twin is on another node than that primary.
-func (s *Server) dropTwinSlots(ctx context.Context, primary string) error {
-	outlived := slices.DeleteFunc(s.slotsWith(twinMark+"*"), func(slot string) bool { return pgnode.Exists(s.markPath(slot, twinMark+primary)) })
+// DropTwinSlots drops those whose twin is on another node than that primary.
+func (k *Keeper) DropTwinSlots(ctx context.Context, primary string) error {
+	outlived := slices.DeleteFunc(k.With(twinMark+"*"), func(slot string) bool { return pgnode.Exists(k.markPath(slot, twinMark+primary)) })
 	if len(outlived) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pgnode.RetryPause)
 	defer cancel()
-	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	own := pgnode.Session{Config: k.Login, Rescue: k.Rescue}
 	defer own.Close()
 	return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return logicalslot.Drop(ctx, conn, s.Opts.Log, outlived)
+		return logicalslot.Drop(ctx, conn, k.Opts.Log, outlived)
 	})
 }
