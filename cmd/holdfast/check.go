@@ -11,7 +11,7 @@ import (
 	"strings"
 	"unicode"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/config"
@@ -140,7 +140,7 @@ func (c *checklist) agent(f *config.File) {
 		c.fail(pgconf.CheckSettings(cfg.Settings))
 		if f.IsNode() {
 			c.fail(cmp.Or(pgnode.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), pgnode.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir),
-				postgres.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
+				entrance.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
 		}
 	}
 	if len(f.Nodes) < 3 {

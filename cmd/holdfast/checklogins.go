@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/client"
@@ -30,7 +30,7 @@ func (c *checklist) directLogins(ctx context.Context, f *config.File, agents *cl
 	}
 	host, port, _ := net.SplitHostPort(n.SQLAddr) // checked with the configuration
 	listen := net.JoinHostPort(cmp.Or(f.Agent.ListenHost, host), port)
-	rules, refused, admitted := postgres.RulesWith(f.Agent.HBA, listen), map[string]int{}, map[string]int{}
+	rules, refused, admitted := entrance.RulesWith(f.Agent.HBA, listen), map[string]int{}, map[string]int{}
 	for _, v := range visitors {
 		who := fmt.Sprintf("the role %q to the database %q from %s (application %q)", v.User, v.Database, v.Addr, v.Application)
 		switch {
@@ -59,7 +59,7 @@ func hasProxy(status control.Status, host netip.Addr) bool {
 }
 
 // directVisitors are those that were there both before and after the proxies named their backends, and are none of those.
-func directVisitors(ctx context.Context, f *config.File, agents *client.Client, n control.Node) ([]postgres.Visitor, error) {
+func directVisitors(ctx context.Context, f *config.File, agents *client.Client, n control.Node) ([]entrance.Visitor, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*control.QueryTimeout)
 	defer cancel()
 	identity, err := control.NewIdentity(f.Secret.Reveal())
@@ -67,19 +67,19 @@ func directVisitors(ctx context.Context, f *config.File, agents *client.Client, 
 		return nil, err
 	}
 	addr, password := cmp.Or(f.Routes[n.SQLAddr], n.SQLAddr), identity.Password(engine.AgentRole)
-	visitors, err := postgres.Visitors(ctx, addr, password)
+	visitors, err := entrance.Visitors(ctx, addr, password)
 	// A backend that is being opened is not yet named, so a visitor has to be left twice.
 	for round := 0; round < 2 && len(visitors) > 0 && err == nil; round++ {
 		var owned map[uint32]bool
-		var still []postgres.Visitor
+		var still []entrance.Visitor
 		if err = wait.Sleep(ctx, time.Duration(round)*control.Heartbeat); err == nil {
 			owned, err = agents.Backends(ctx, n)
 		}
 		if err == nil {
-			still, err = postgres.Visitors(ctx, addr, password)
+			still, err = entrance.Visitors(ctx, addr, password)
 		}
-		visitors = slices.DeleteFunc(visitors, func(v postgres.Visitor) bool {
-			return owned[v.PID] || !slices.ContainsFunc(still, func(s postgres.Visitor) bool { return s.PID == v.PID })
+		visitors = slices.DeleteFunc(visitors, func(v entrance.Visitor) bool {
+			return owned[v.PID] || !slices.ContainsFunc(still, func(s entrance.Visitor) bool { return s.PID == v.PID })
 		})
 	}
 	return visitors, err

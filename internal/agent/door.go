@@ -14,9 +14,9 @@ func (a *Agent) door() *login.Door {
 		return nil
 	}
 	return &login.Door{
-		Standing: m.Standing, RoleOf: m.RoleOf, Issuer: m.server.Authority,
+		Standing: m.Standing, RoleOf: m.RoleOf, Issuer: m.server.Entrance.Authority,
 		Target: func() (login.Target, error) {
-			addr, dialer, err := m.server.Door()
+			addr, dialer, err := m.server.Entrance.Door()
 			return login.Target{Addr: addr, TLS: a.identity.Proxies().ServersTLS(), Dial: dialer.DialContext}, err
 		},
 		Authorities: func() (*x509.CertPool, error) {

@@ -15,6 +15,7 @@ import (
 	"holdfast/internal/agent/builtin"
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/control/pgservices"
@@ -53,7 +54,7 @@ func (c Config) Check() error {
 	}
 	c = c.WithDefaults()
 	return errors.Join(pgconf.CheckSettings(c.Settings),
-		cmp.Or(pgnode.CheckPrograms(c.PGBin, c.RunAs, c.Settings), postgres.CheckHBA(c.PGBin, c.RunAs, c.DataDir, c.HBA)))
+		cmp.Or(pgnode.CheckPrograms(c.PGBin, c.RunAs, c.Settings), entrance.CheckHBA(c.PGBin, c.RunAs, c.DataDir, c.HBA)))
 }
 
 // Runs holds, by key, what an agent must have in common with one whose running server it takes over.

@@ -26,7 +26,7 @@ func (m *managed) HostFor(badge control.Badge, link netip.Addr) string {
 		return anyHost
 	case badge == control.BadgeRelayed && control.IsLoopback4(m.published.self.SQLAddr):
 		return "127.0.0.1/32" // the source address of any other connection on loopback
-	case control.IsLoopback4(m.published.self.SQLAddr), badge == control.BadgeCertificate && !ip.IsLoopback() && m.server.KnowsProxies():
+	case control.IsLoopback4(m.published.self.SQLAddr), badge == control.BadgeCertificate && !ip.IsLoopback() && m.server.Entrance.KnowsProxies():
 		return ""
 	case sqlHost != agentHost || !link.IsValid():
 		return anyHost
@@ -36,12 +36,12 @@ func (m *managed) HostFor(badge control.Badge, link netip.Addr) string {
 
 // Admit implements server.Doorkeeper.
 func (m *managed) Admit(hosts []string, complete bool) (changed bool, err error) {
-	return m.server.Admit(hosts, complete)
+	return m.server.Entrance.Admit(hosts, complete)
 }
 
 // Strangers implements server.Doorkeeper.
 func (m *managed) Strangers(ctx context.Context) (strangers []server.Stranger, err error) {
-	refused, err := m.server.Refused(ctx)
+	refused, err := m.server.Entrance.Refused(ctx)
 	for _, v := range refused {
 		strangers = append(strangers, server.Stranger{Backend: control.Backend{Database: v.Database, PID: v.PID, Started: v.Started}, User: v.User, Addr: v.Addr})
 	}
@@ -52,7 +52,7 @@ func (m *managed) Strangers(ctx context.Context) (strangers []server.Stranger, e
 // They are forgiven where only the superuser on this host, who is outside the promises, could have sent any.
 func (m *managed) LastTerminates(ctx context.Context) (map[string]time.Time, error) {
 	last, err := m.Services.LastTerminates(ctx)
-	if !m.server.TakesDirectLogins() {
+	if !m.server.Entrance.TakesDirectLogins() {
 		last = maps.Clone(last)
 		maps.DeleteFunc(last, func(_ string, found time.Time) bool { return m.MayBePromotions(found) })
 	}
@@ -61,7 +61,7 @@ func (m *managed) LastTerminates(ctx context.Context) (map[string]time.Time, err
 
 // auditEntrance names the hosts from which a role can pass the proxies by, though agent.hba does not say so.
 func (m *managed) auditEntrance() (findings []control.Finding) {
-	for _, host := range m.server.Admitted() {
+	for _, host := range m.server.Entrance.Admitted() {
 		if host == anyHost {
 			host = "any host"
 		}

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/archiver"
+	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 )
@@ -39,7 +40,7 @@ func (s *Server) prepareDirs() error {
 			return err
 		}
 	}
-	passfile := passfileEntry + strings.Join(s.passwords(), "\n"+passfileEntry) + "\n"
+	passfile := entrance.PassfileEntry + strings.Join(s.Entrance.Passwords(), "\n"+entrance.PassfileEntry) + "\n"
 	if old, _ := os.ReadFile(s.ServerPath("pgpass")); string(old) == passfile {
 		return nil // so that an agent can start on a full disk
 	}

@@ -23,6 +23,7 @@ import (
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/archiver"
+	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/agent/postgres/wal"
@@ -53,7 +54,7 @@ type Server struct {
 	hold        replayHold
 	unwritten   atomic.Int64
 
-	entrance      entrance
+	Entrance      *entrance.Keeper
 	archive       *archiver.Keeper
 	notes         roleNotes
 	asked         struct{ system, note string } // see takeOverUpgraded
@@ -96,12 +97,12 @@ func New(opts engine.Options) (*Server, error) {
 	s := &Server{Node: node, wal: wal.Dir{Node: node}}
 	s.archive = archiver.New(node, archiver.Hooks{Always: s.followHeritage, OnPrimary: s.tendRole})
 	s.slots = slots.New(node, slots.Host{Ops: &s.ops, Status: &s.status, IsClosed: s.isClosed, Barrier: s.commitBarrier})
+	s.Entrance = entrance.New(node)
 	s.ops.Config, s.status.Config = s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err
 	}
-	s.readEntrance()
-	s.Rescue = s.rescueConfigs()
+	s.Rescue = s.Entrance.RescueConfigs()
 	s.ops.Rescue, s.status.Rescue = s.Rescue, s.Rescue
 	s.spares = make(chan *pgx.Conn, spareSessions)
 	s.ops.Spares = s.spares

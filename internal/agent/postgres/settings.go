@@ -153,7 +153,7 @@ func (s *Server) configure(ctx context.Context, r role) error {
 		slots.SettingsFile: s.slots.FirstSettings(),
 		restampFile:        restampScript,
 	}
-	if err := s.configureEntrance(); err != nil {
+	if err := s.Entrance.Configure(); err != nil {
 		return err
 	}
 	for name, content := range files {

@@ -1,4 +1,5 @@
-package postgres
+// Package entrance writes a server's rules for logins, and knows the ways in that they leave for the agent and the proxies.
+package entrance
 
 import (
 	"context"
@@ -52,8 +53,10 @@ func RulesWith(own []string, listen string) login.Rules {
 	return login.ServerRules(slices.Concat(own, defaultRules(listen), []string{certifiedRule}))
 }
 
-// entrance is the state of the server's pg_hba.conf, and of the certificates that it trusts.
-type entrance struct {
+// Keeper is the state of the server's pg_hba.conf, and of the certificates that it trusts.
+type Keeper struct {
+	*pgnode.Node
+
 	mu    sync.Mutex
 	hosts []string // see hostRule
 	left  []string // those of the last agent, until the proxies have had time to call
@@ -67,108 +70,107 @@ type entrance struct {
 	distrusts bool
 }
 
-// readEntrance notes what an earlier agent has left.
-func (s *Server) readEntrance() {
-	e := &s.entrance
-	rules, _ := os.ReadFile(s.ServerPath("pg_hba.conf")) // a new agent has neither
-	conf, _ := os.ReadFile(s.ServerPath("postgresql.conf"))
+// New notes what an earlier agent has left.
+func New(node *pgnode.Node) *Keeper {
+	e := &Keeper{Node: node}
+	rules, _ := os.ReadFile(e.ServerPath("pg_hba.conf")) // a new agent has neither
+	conf, _ := os.ReadFile(e.ServerPath("postgresql.conf"))
 	e.written, e.unswept = string(rules), true
 	set := pgconf.Parse(conf)
-	e.distrusts = set["ssl_ca_file"] != pgconf.Quote(s.ServerPath("server.crt")) || pgconf.IsOff(strings.Trim(set["ssl"], "'"))
+	e.distrusts = set["ssl_ca_file"] != pgconf.Quote(e.ServerPath("server.crt")) || pgconf.IsOff(strings.Trim(set["ssl"], "'"))
 	for _, match := range writtenHost.FindAllStringSubmatch(e.written, -1) {
 		e.left = append(e.left, match[1]+match[2])
 	}
+	return e
 }
 
-// The next four need entrance.mu.
+// The next four need the lock.
 
-func (e *entrance) admitted() []string {
+func (e *Keeper) admitted() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.hosts, e.left))))
 }
 
-func (s *Server) knowsProxies() bool {
-	_, err := s.authority()
-	return err == nil && (!s.entrance.distrusts || s.Instance() == "")
+func (e *Keeper) knowsProxies() bool {
+	_, err := e.Authority()
+	return err == nil && (!e.distrusts || e.Instance() == "")
 }
 
-func (s *Server) hba() string {
-	lines := slices.Concat([]string{"# Written by the agent."}, s.rescueRules(), []string{agentRule}, s.aroundRules(s.Opts.HBA), defaultRules(s.Opts.Listen))
-	for _, host := range s.entrance.admitted() {
+func (e *Keeper) hba() string {
+	lines := slices.Concat([]string{"# Written by the agent."}, e.rescueRules(), []string{agentRule}, e.aroundRules(e.Opts.HBA), defaultRules(e.Opts.Listen))
+	for _, host := range e.admitted() {
 		lines = append(lines, hostRule(host))
 	}
-	if s.knowsProxies() {
+	if e.knowsProxies() {
 		lines = append(lines, certifiedRule)
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
 
-func (s *Server) writeEntrance() error {
-	if s.HasTLS() {
-		key, keyErr := os.ReadFile(s.Opts.KeyFile)
-		certificates, err := s.certificates()
+func (e *Keeper) write() error {
+	if e.HasTLS() {
+		key, keyErr := os.ReadFile(e.Opts.KeyFile)
+		certificates, err := e.certificates()
 		if err := errors.Join(keyErr, err); err != nil {
 			return err
 		}
-		if err := errors.Join(s.Tools.WriteQuickly(s.ServerPath("server.crt"), certificates), s.Tools.WriteQuickly(s.ServerPath("server.key"), string(key))); err != nil {
+		if err := errors.Join(e.Tools.WriteQuickly(e.ServerPath("server.crt"), certificates), e.Tools.WriteQuickly(e.ServerPath("server.key"), string(key))); err != nil {
 			return err
 		}
 	}
-	rules := s.hba()
-	if err := s.Tools.WriteQuickly(s.ServerPath("pg_hba.conf"), rules); err != nil {
+	rules := e.hba()
+	if err := e.Tools.WriteQuickly(e.ServerPath("pg_hba.conf"), rules); err != nil {
 		return err
 	}
-	s.entrance.written = rules
+	e.written = rules
 	return nil
 }
 
-// configureEntrance comes before a start of the server, which has no sessions to spare.
-func (s *Server) configureEntrance() error {
-	e := &s.entrance
+// Configure comes before a start of the server, which has no sessions to spare.
+func (e *Keeper) Configure() error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.unswept, e.unloaded, e.distrusts, e.left = false, false, false, nil
-	return s.writeEntrance()
+	return e.write()
 }
 
 // KnowsProxies reports whether the server knows a proxy by its certificate.
-func (s *Server) KnowsProxies() bool {
-	s.entrance.mu.Lock()
-	defer s.entrance.mu.Unlock()
-	return s.knowsProxies()
+func (e *Keeper) KnowsProxies() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.knowsProxies()
 }
 
 // Admitted returns the hosts that the server admits for proxies.
-func (s *Server) Admitted() []string {
-	s.entrance.mu.Lock()
-	defer s.entrance.mu.Unlock()
-	return s.entrance.admitted()
+func (e *Keeper) Admitted() []string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.admitted()
 }
 
 // TakesDirectLogins reports whether the server admits more than it does by default.
-func (s *Server) TakesDirectLogins() bool { return len(s.Opts.HBA) > 0 || len(s.Admitted()) > 0 }
+func (e *Keeper) TakesDirectLogins() bool { return len(e.Opts.HBA) > 0 || len(e.Admitted()) > 0 }
 
 // Admit is that of server.Doorkeeper.
-func (s *Server) Admit(hosts []string, complete bool) (changed bool, err error) {
-	e := &s.entrance
+func (e *Keeper) Admit(hosts []string, complete bool) (changed bool, err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.hosts = hosts; complete {
 		e.left = nil
 	}
-	if s.Instance() == "" {
+	if e.Instance() == "" {
 		return false, nil
 	}
-	if s.hba() != e.written {
-		if err := s.writeEntrance(); err != nil {
+	if e.hba() != e.written {
+		if err := e.write(); err != nil {
 			return false, err
 		}
 		e.unloaded, e.unswept = true, true
 	}
 	if e.unloaded {
-		if !s.TakesConnections() { // at its very start the signal would end it
+		if !e.TakesConnections() { // at its very start the signal would end it
 			return false, nil
 		}
-		if err := s.Reload(); err != nil {
+		if err := e.Reload(); err != nil {
 			return false, err
 		}
 	}
@@ -177,10 +179,10 @@ func (s *Server) Admit(hosts []string, complete bool) (changed bool, err error) 
 }
 
 // Refused lists the sessions that the present rules would not let in again.
-func (s *Server) Refused(ctx context.Context) ([]Visitor, error) {
-	s.entrance.mu.Lock()
-	rules := login.ServerRules([]string{s.entrance.written})
-	s.entrance.mu.Unlock()
-	visitors, err := listVisitors(ctx, s.Login)
+func (e *Keeper) Refused(ctx context.Context) ([]Visitor, error) {
+	e.mu.Lock()
+	rules := login.ServerRules([]string{e.written})
+	e.mu.Unlock()
+	visitors, err := listVisitors(ctx, e.Login)
 	return slices.DeleteFunc(visitors, func(v Visitor) bool { return !rules.Refuses(v.Visitor) }), err
 }
