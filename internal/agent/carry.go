@@ -20,19 +20,19 @@ const (
 
 // Carry implements server.Carrier, for a server without a gate. With one, the statement has waited already.
 func (m *managed) Carry(ctx context.Context) error {
-	m.server.EndAlterSystem()
+	m.server.Sharing.EndAlterSystem()
 	return m.carry(ctx, engine.Proposal{})
 }
 
 // Permit implements server.Carrier.
-func (m *managed) Permit() error { return m.server.PermitAlterSystem() }
+func (m *managed) Permit() error { return m.server.Sharing.PermitAlterSystem() }
 
 // carry returns once a quorum has the primary's overrides. Each election hears from a node of that quorum, as it does
 // for a commit. But any voter can win with the longest log, so none may refuse a new value.
 func (m *managed) carry(ctx context.Context, p engine.Proposal) error {
 	current := map[string]bool{} // the bulletins that have all that was stored or proposed before the call
 	for began := time.Now(); ; {
-		if id := m.server.BulletinID(); id != "" {
+		if id := m.server.Sharing.BulletinID(); id != "" {
 			current[id] = true
 		}
 		s := m.published.snapshot()

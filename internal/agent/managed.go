@@ -33,11 +33,11 @@ func (m *managed) Positions(ctx context.Context) (control.Positions, error) {
 		return p, err
 	}
 	if p.Reloaded != m.reloaded.Load() {
-		m.server.Reloaded()
+		m.server.Sharing.Reloaded()
 		m.reloaded.Store(p.Reloaded)
 	}
 	p.Miscounts, p.CutsWaits = need(p) > 1, m.server.LacksGate()
-	digest, collations := m.server.Digest(), m.server.Collations()
+	digest, collations := m.server.Sharing.Digest(), m.server.Sharing.Collations()
 	reports := m.published.snapshot().Reports
 	for i, standby := range p.Standbys {
 		report := reports[standby.Name]
@@ -118,6 +118,6 @@ func (a *Agent) hasOverrides(standby cluster.Report) bool {
 	if !ok || standby.Settings.Digest == "" {
 		return true
 	}
-	bulletin := m.server.BulletinID()
+	bulletin := m.server.Sharing.BulletinID()
 	return bulletin != "" && standby.Settings.Knows == bulletin
 }

@@ -32,6 +32,7 @@ import (
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/sharing"
 	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
@@ -110,14 +111,14 @@ type question struct {
 type reply struct {
 	grant
 	Server    sighting
-	Settings  postgres.Answers `json:",omitzero"` // zero from an older agent
+	Settings  sharing.Answers `json:",omitzero"` // zero from an older agent
 	Watermark watermark
 	Unlocked  uint64 // see lockWatch
 }
 
 type report struct {
 	sighting
-	settings postgres.Answers
+	settings sharing.Answers
 	unlocked uint64
 	asked    time.Time
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/sharing"
 )
 
 // checkCollations refuses a primary that sorts text otherwise than the last did, for as long as an index may be in the old order.
@@ -22,7 +22,7 @@ func (a *Agent) checkCollations(ctx context.Context, last watermark) error {
 	if difference == "" {
 		return nil
 	}
-	outdated, err := postgres.OutdatedCollation(ctx, a.server.admin())
+	outdated, err := sharing.OutdatedCollation(ctx, a.server.admin())
 	if outdated == "" {
 		return err
 	}

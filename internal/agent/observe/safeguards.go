@@ -8,7 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/agent/postgres"
+	"holdfast/internal/agent/postgres/sharing"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wait"
 )
@@ -20,12 +20,12 @@ import (
 // settingsReader has the local server's settings that bear on answers.
 type settingsReader struct {
 	mu       sync.Mutex
-	answers  postgres.Answers
+	answers  sharing.Answers
 	reloaded int64 // as the latest Positions had it
 	read     int64 // the same, before the answers were read
 }
 
-func (s *settingsReader) last() postgres.Answers {
+func (s *settingsReader) last() sharing.Answers {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answers := s.answers

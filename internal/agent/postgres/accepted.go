@@ -60,7 +60,7 @@ func (s *Server) enforce(ctx context.Context, r role) error {
 			return err
 		}
 	}
-	return errors.Join(s.dropReservedOverrides(), s.writeRole(r), s.Reload())
+	return errors.Join(s.Sharing.DropReservedOverrides(), s.writeRole(r), s.Reload())
 }
 
 // readmitSettings goes back to the user's file, once that is sound.

@@ -15,6 +15,7 @@ import (
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/sharing"
 	"holdfast/internal/agent/postgres/subscription"
 	"holdfast/internal/shared/cluster"
 )
@@ -225,7 +226,7 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		return err
 	}
 	// The overrides that it has now are the cluster's, whatever an earlier primary shared.
-	if err := errors.Join(pgnode.RemoveIfExists(s.ServerPath(sharedFile)), pgnode.RemoveIfExists(s.DataPath(baseFile)), s.forgetLogStamp()); err != nil {
+	if err := errors.Join(pgnode.RemoveIfExists(s.ServerPath(sharing.SharedFile)), pgnode.RemoveIfExists(s.DataPath(sharing.BaseFile)), s.forgetLogStamp()); err != nil {
 		return err
 	}
 	return errors.Join(pgnode.RemoveIfExists(s.DataPath(lastStartFile), s.DataPath(archiver.ArchiversFile), s.DataPath(originFile), s.DataPath(archiver.HoleFile)), s.Tools.Write(s.DataPath(archiver.MarkFile), archiver.MarkText(cluster.Position{})),

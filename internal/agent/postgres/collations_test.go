@@ -25,8 +25,8 @@ func TestAStandbyKnowsWhetherItSortsAsThePrimaryDoes(t *testing.T) {
 
 		beat := listen(b)
 		beat.tell(a, b)
-		if own := b.Collations(); own.ICU == "" || own != a.Collations() || len(b.Faults()) > 0 {
-			t.Fatalf("it has %+v, the primary %+v, and its faults are %q", own, a.Collations(), b.Faults())
+		if own := b.Sharing.Collations(); own.ICU == "" || own != a.Sharing.Collations() || len(b.Faults()) > 0 {
+			t.Fatalf("it has %+v, the primary %+v, and its faults are %q", own, a.Sharing.Collations(), b.Faults())
 		}
 		wantOtherwise(false)
 
@@ -38,7 +38,7 @@ func TestAStandbyKnowsWhetherItSortsAsThePrimaryDoes(t *testing.T) {
 		beat.Store(&cluster.Heartbeat{Bulletin: &cluster.Bulletin{ID: "another primary's", Body: text}})
 		testkit.Eventually(t, "the standby reports the difference", func() error {
 			status, err := b.Status(b.ctx)
-			if !status.Settings.Differ || status.Settings.Collations != a.Collations() || !strings.Contains(strings.Join(b.Faults(), ""), "of ICU have version") {
+			if !status.Settings.Differ || status.Settings.Collations != a.Sharing.Collations() || !strings.Contains(strings.Join(b.Faults(), ""), "of ICU have version") {
 				return errors.Join(err, errors.New("not yet"))
 			}
 			return nil

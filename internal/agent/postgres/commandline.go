@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/sharing"
 )
 
 // A setting on a server's command line may be one that its applications rely on, or one for a last look at the data.
@@ -45,14 +46,14 @@ func (s *Server) checkCommandLine(ctx context.Context) error {
 	}
 	// A refusal is tried again every few seconds, and each question can cost the log a segment.
 	if s.answerNames == nil {
-		answers, err := s.askAlone(ctx, "select array_to_string(known, ' ') from ("+namesQuery+") names(known, custom)")
+		answers, err := s.askAlone(ctx, "select array_to_string(known, ' ') from ("+sharing.NamesQuery+") names(known, custom)")
 		if err != nil {
 			return err
 		}
 		s.answerNames = strings.Fields(answers[0])
 	}
-	release := profile{known: s.answerNames}
-	if names = slices.DeleteFunc(names, func(name string) bool { return !release.bearsOnAnswers(name) || pgconf.IsReserved(name) }); len(names) == 0 {
+	release := sharing.Profile{Known: s.answerNames}
+	if names = slices.DeleteFunc(names, func(name string) bool { return !release.BearsOnAnswers(name) || pgconf.IsReserved(name) }); len(names) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%s last ran with %s on its command line, and the agent cannot tell whether its applications rely on that; "+

@@ -31,7 +31,7 @@ func listen(standbys ...*node) *heartbeats {
 func (beat *heartbeats) send(primary *node) (id string) {
 	primary.t.Helper()
 	testkit.Eventually(primary.t, "the primary has a bulletin", func() error {
-		id = primary.BulletinID()
+		id = primary.Sharing.BulletinID()
 		told, err := primary.Status(primary.ctx)
 		if err == nil && (told.Bulletin == nil || told.Bulletin.ID != id) {
 			return errors.New("not yet")

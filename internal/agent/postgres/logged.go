@@ -32,7 +32,7 @@ func (s *Server) startServer(ctx context.Context, args []string) error {
 	if s.Opts.Carry != nil {
 		gate.HoldAlterSystem()
 	}
-	if err := errors.Join(pgnode.RemoveIfExists(s.DataPath(loggate.Proposed)), s.clearBar()); err != nil { // its statement has ended with the last server
+	if err := errors.Join(pgnode.RemoveIfExists(s.DataPath(loggate.Proposed)), s.Sharing.ClearBar()); err != nil { // its statement has ended with the last server
 		return err
 	}
 	return s.Process.StartBelow(gate.Cmd, func() (int, error) { return gate.Postmaster(ctx) })

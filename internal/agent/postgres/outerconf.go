@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/sharing"
 )
 
 // Debian keeps a server's settings outside its data directory, where no standby or backup would get them. Among them is what initdb
@@ -27,7 +28,7 @@ const (
 	// The bytes of a file need not be text in the database's encoding.
 	outerConfQuery = `select coalesce(json_agg(json_build_object('Name', encode(convert_to(name, getdatabaseencoding()), 'base64'),
     'Value', encode(convert_to(setting, getdatabaseencoding()), 'base64')) order by seqno), '[]')
-  from pg_file_settings, (` + namesQuery + `) names(known, custom)
+  from pg_file_settings, (` + sharing.NamesQuery + `) names(known, custom)
   where lower(name collate "C") = any (known || custom collate "C") and sourcefile <> current_setting('config_file') and sourcefile not like '%/` + pgconf.AutoConf + `'`
 )
 

@@ -63,7 +63,7 @@ func (s *Server) toldToLead() bool {
 // disown keeps a database out of elections until it has been compared with the primary's.
 func (s *Server) disown(why string) error {
 	s.Opts.Log.Warn(why + ", and will be copied afresh")
-	return s.writeProgress(progress{Stage: disowned, ownOverrides: s.readProgress().ownOverrides, Promoted: why == promotedByHand})
+	return s.writeProgress(progress{Stage: disowned, Saved: s.readProgress().Saved, Promoted: why == promotedByHand})
 }
 
 const promotedByHand = "the standby was promoted behind the agent's back"

@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/sharing"
 )
 
 // raisedQuery names those of some sizes that a file has raised, where the agent's later line hides that from a reload.
@@ -41,7 +42,7 @@ func (s *Server) Pending(ctx context.Context) (names []string, err error) {
 
 	_, afterDefaults, _ := strings.Cut(string(text), "\ninclude_if_exists ")
 	written, wanted := pgconf.Parse([]byte(afterDefaults)), pgconf.Parse([]byte(pgconf.Format(s.chosen())))
-	for _, name := range differences(written, wanted) {
+	for _, name := range sharing.Differences(written, wanted) {
 		if !pgconf.IsReserved(name) && (pgconf.Sizes[name] == "" || wanted.Number(name) > written.Number(name)) {
 			names = append(names, name)
 		}

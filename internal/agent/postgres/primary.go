@@ -42,7 +42,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 		return nil, err
 	}
 	s.carrySpares(*settled, settled.LSN, epoch) // the server syncs their directory for its history file
-	s.takeOverSettings()
+	s.Sharing.TakeOverSettings()
 	byCheckpoint, err := s.needsCheckpoint(ctx)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 		return nil, err
 	}
 	s.spendShelves()
-	s.tendBar()
+	s.Sharing.TendBar()
 	// The worker that copies failover slots has had until now to make another.
 	if err := cmp.Or(s.slots.MarkStandbySlots(), s.forgetCrash(), s.listRunning(ctx, byCheckpoint)); err != nil {
 		return nil, err
@@ -149,3 +149,9 @@ func (s *Server) commitBarrier(ctx context.Context) error {
 
 // ListSlots implements engine.SlotCarrier.
 func (s *Server) ListSlots(ctx context.Context) (cluster.Slots, error) { return s.slots.ListSlots(ctx) }
+
+// Overrides implements engine.Heir.
+func (s *Server) Overrides() cluster.Overrides { return s.Sharing.Overrides() }
+
+// Inherit implements engine.Heir.
+func (s *Server) Inherit(o cluster.Overrides) { s.Sharing.Inherit(o) }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/sharing"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
@@ -27,7 +28,7 @@ const (
 // progress is the content of the file at unfinishedPath, from which an interrupted rebuild goes on.
 type progress struct {
 	Stage stage
-	ownOverrides
+	sharing.Saved
 
 	// Promoted marks a disowned database that has all that it had as a standby.
 	Promoted bool `json:",omitempty"`
@@ -51,7 +52,7 @@ func (s *Server) unfinishedPath() string { return s.ServerPath("unfinished") }
 
 func (s *Server) readProgress() (p progress) {
 	if text, err := os.ReadFile(s.unfinishedPath()); err != nil || json.Unmarshal(text, &p) != nil {
-		return progress{ownOverrides: s.saveOverrides()}
+		return progress{Saved: s.Sharing.SaveOverrides(s.ownFiles())}
 	}
 	return p
 }

@@ -119,7 +119,7 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 	}
 	switch {
 	case resumed && p.Placed != s.placed(), s.checkStamps(ctx) != nil:
-		return progress{ownOverrides: p.ownOverrides}, nil
+		return progress{Saved: p.Saved}, nil
 	case p.Stage == patching, !resumed && pgnode.Exists(s.DataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
 			p.Start = wal.Checkpoint{}
@@ -136,7 +136,7 @@ func (m *mender) report(what string, began time.Time) {
 
 // copyData makes the data directory a base backup of the source, and finishes the rebuild.
 func (m *mender) copyData(ctx context.Context, before progress) error {
-	began, p := time.Now(), progress{ownOverrides: before.ownOverrides}
+	began, p := time.Now(), progress{Saved: before.Saved}
 	if streams, err := m.streamsItsLog(ctx, m.src); err != nil {
 		return err
 	} else if !streams {
@@ -210,7 +210,7 @@ var errNotStarted = errors.New("the rebuilt server does not start")
 // replay runs the copy until it is consistent, and believes it only once it has been seen to lie on the upstream's history.
 func (m *mender) replay(ctx context.Context, p progress) error {
 	began, history := time.Now(), m.src.upstream.History
-	if err := m.restoreOverrides(p.ownOverrides); err != nil {
+	if err := m.Sharing.RestoreOverrides(p.Saved); err != nil {
 		return err
 	}
 	if err := m.wal.WriteHistories(history, m.src.upstream.Epoch); err != nil {

@@ -158,7 +158,7 @@ func (m *mender) replayStart(ctx context.Context) (cluster.LSN, error) {
 func (m *mender) checkReplay(ctx context.Context, from cluster.LSN, p progress) error {
 	err := m.log().checkCopies(ctx, from, wal.Endless)
 	if errors.Is(err, errRecopy) {
-		return errors.Join(err, m.writeProgress(progress{ownOverrides: p.ownOverrides}))
+		return errors.Join(err, m.writeProgress(progress{Saved: p.Saved}))
 	}
 	return ctx.Err() // replay will say if the log cannot be read
 }

@@ -44,7 +44,7 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	switch {
 	case !s.mayAdopt():
 		return fmt.Errorf("%s holds a backup; run 'holdfast adopt --trial' or 'holdfast adopt --replace' to found a cluster on it, or empty it", s.Opts.DataDir)
-	case !pgnode.Exists(s.DataPath(recoverySignal)) && s.readOverrides()["restore_command"] != "":
+	case !pgnode.Exists(s.DataPath(recoverySignal)) && s.Sharing.ReadOverrides()["restore_command"] != "":
 		return fmt.Errorf("%s holds a backup with a restore_command, but no %s", s.Opts.DataDir, recoverySignal)
 	}
 	if err := s.checkFounding(ctx); err != nil {
@@ -145,7 +145,7 @@ func (s *Server) finishRestore(ctx context.Context) error {
 	case control["Database cluster state"] != "shut down":
 		return fmt.Errorf("the recovery of %s was interrupted near its end, and could go past its target; unless a server is still at it, restore the backup again", s.Opts.DataDir)
 	}
-	if err := s.editOverrides(func(o pgconf.Values) { delete(o, "recovery_min_apply_delay") }); err != nil {
+	if err := s.Sharing.EditOverrides(func(o pgconf.Values) { delete(o, "recovery_min_apply_delay") }); err != nil {
 		return err
 	}
 	if err := s.checkCatalogs(ctx); err != nil {

@@ -25,6 +25,7 @@ import (
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/sharing"
 	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
@@ -60,14 +61,12 @@ type Server struct {
 	asked         struct{ system, note string } // see takeOverUpgraded
 	overwriting   string                        // an archive_command that was seen to
 	answerNames   []string                      // see checkCommandLine
-	sharing       settingsKeeper
+	Sharing       *sharing.Keeper
 	subscriptions subscriptionKeeper
 	slots         *slots.Keeper
 
-	roleMu      sync.Mutex // orders the writes of role.conf
-	overridesMu sync.Mutex // and the agent's of postgresql.auto.conf
-	bar         alterBar
-	shelving    sync.Mutex // keeps a start from removing files that Shelve has yet to link
+	roleMu   sync.Mutex // orders the writes of role.conf
+	shelving sync.Mutex // keeps a start from removing files that Shelve has yet to link
 
 	settled *cluster.Position // while the server is detached at that position
 	killed  killed
@@ -98,6 +97,7 @@ func New(opts engine.Options) (*Server, error) {
 	s.archive = archiver.New(node, archiver.Hooks{Always: s.followHeritage, OnPrimary: s.tendRole})
 	s.slots = slots.New(node, slots.Host{Ops: &s.ops, Status: &s.status, IsClosed: s.isClosed, Barrier: s.commitBarrier})
 	s.Entrance = entrance.New(node)
+	s.Sharing = &sharing.Keeper{Node: node}
 	s.ops.Config, s.status.Config = s.Login, s.Login
 	if err := s.prepareDirs(); err != nil {
 		return nil, err

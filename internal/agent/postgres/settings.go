@@ -161,8 +161,8 @@ func (s *Server) configure(ctx context.Context, r role) error {
 			return err
 		}
 	}
-	s.updateOverrides()
-	if err := errors.Join(s.dropReservedOverrides(), s.dropLowSizes(starting)); err != nil {
+	s.Sharing.UpdateOverrides()
+	if err := errors.Join(s.Sharing.DropReservedOverrides(), s.Sharing.DropLowSizes(starting)); err != nil {
 		return err
 	}
 	return s.writeRole(r)

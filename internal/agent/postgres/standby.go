@@ -31,7 +31,7 @@ func (s *Server) AwaitReplay(ctx context.Context) (cluster.Settled, error) {
 func (s *Server) settleAndCheck(ctx context.Context, patient bool) (cluster.Settled, error) {
 	settled, err := s.settleFully(ctx, patient)
 	if err == nil {
-		settled.Adopted, settled.Trial, settled.SortsOtherwise = s.isAdopted(), s.isTrial(), s.sortsOtherwise(ctx)
+		settled.Adopted, settled.Trial, settled.SortsOtherwise = s.isAdopted(), s.isTrial(), s.Sharing.SortsOtherwise(ctx, &s.ops, s.isClosed())
 		settled.Slots, settled.LacksSlots = s.slots.CountCopies(ctx)
 		settled.Ahead, settled.Torn, err = s.pagesAhead(ctx, settled.Position.LSN)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"time"
 
 	"holdfast/internal/agent/engine"
@@ -112,15 +113,15 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.tendCopies(databases, standby)
 		s.tendUnshared(instance, standby)
 		s.archive.Tend(&status, instance, standby, archiving)
-		s.tendSettings(&status, instance, standby, loaded)
+		s.Sharing.Tend(&status, instance, standby, loaded)
 		s.slots.TendFailover(&status, instance, standby)
 	}
-	if !standby && (ungated != "" || s.bar.stands.Load()) {
-		go s.tendBar()
+	if !standby && (ungated != "" || s.Sharing.BarStands()) {
+		go s.Sharing.TendBar()
 	}
 	status.Warning = cmp.Or(status.Warning, ungated)
 	if delay != "" { // on a primary, ALTER SYSTEM would wait for the next Status
-		err = errors.Join(s.editOverrides(func(o pgconf.Values) { o["recovery_min_apply_delay"] = pgconf.Quote(delay) }), s.Reload())
+		err = errors.Join(s.Sharing.EditOverrides(func(o pgconf.Values) { o["recovery_min_apply_delay"] = pgconf.Quote(delay) }), s.Reload())
 	}
 	return status, errors.Join(err, s.guardOverrides())
 }
@@ -135,10 +136,10 @@ func (s *Server) guardOverrides() error {
 		return nil
 	}
 	s.autoChanged = info.ModTime()
-	if len(s.readOverrides().Reserved()) == 0 {
+	if len(s.Sharing.ReadOverrides().Reserved()) == 0 {
 		return nil
 	}
-	return errors.Join(s.dropReservedOverrides(), s.Reload())
+	return errors.Join(s.Sharing.DropReservedOverrides(), s.Reload())
 }
 
 // doChores runs beside Status, so that a slow disk does not pass for a dead server.
@@ -184,4 +185,9 @@ func (s *Server) outgrown() bool {
 		}
 	}
 	return false
+}
+
+// Faults lists what the agent knows to be wrong with this server, which SQL does not show.
+func (s *Server) Faults() []string {
+	return strings.FieldsFunc(s.Sharing.Fault()+"\n"+s.archive.Fault(), func(r rune) bool { return r == '\n' })
 }

@@ -42,7 +42,7 @@ func (s *Server) keepFormerSettings(ctx context.Context, note string) error {
 	}
 	lastStart, _ := os.ReadFile(s.DataPath(lastStartFile)) // without it, nothing is assumed
 	// Once it has run with initdb's settings, they may be the ones that its applications know. Every primary records its sizes.
-	untouched, copied := strings.Contains(string(lastStart), `"-b"`), s.readOverrides().Number("max_wal_senders") > 0
+	untouched, copied := strings.Contains(string(lastStart), `"-b"`), s.Sharing.ReadOverrides().Number("max_wal_senders") > 0
 	if fresh && (strings.Contains(note, usersConf) || !untouched) || strings.Contains(note, pgconf.AutoConf) && !copied {
 		return fmt.Errorf("%s comes from a cluster whose settings it lacks; copy %s and %s from the old data directory into it", s.Opts.DataDir, usersConf, pgconf.AutoConf)
 	}

@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"bytes"
@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// sharedFile has the primary's overrides as this node last heard them, whatever becomes of its data.
-	sharedFile = "shared.conf"
-	// baseFile has those that postgresql.auto.conf has been given, so that a change of the primary's can be told
+	// SharedFile has the primary's overrides as this node last heard them, whatever becomes of its data.
+	SharedFile = "shared.conf"
+	// BaseFile has those that postgresql.auto.conf has been given, so that a change of the primary's can be told
 	// from one of this node's. It lies beside that file, so that a disk that comes back old has the one that fits.
-	baseFile = "holdfast.shared"
+	BaseFile = "holdfast.shared"
 	// editionLine heads both, unless an older agent wrote the file.
 	editionLine = "# epoch %d, serial %d\n"
-	// unsure stands in baseFile for a value that may or may not have been stored. It differs from whatever the primary has or lacks.
+	// unsure stands in BaseFile for a value that may or may not have been stored. It differs from whatever the primary has or lacks.
 	unsure = "?"
 )
 
@@ -47,23 +47,23 @@ func readEdition(path string) (e edition, err error) {
 	return e, err
 }
 
-func (s *Server) writeEdition(path string, e edition) error {
+func (k *Keeper) writeEdition(path string, e edition) error {
 	text := append(fmt.Appendf(nil, editionLine, e.epoch, e.serial), e.text...)
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
 		return nil
 	}
-	return s.Tools.Write(path, text)
+	return k.Tools.Write(path, text)
 }
 
 // readShared fails on a node that has never heard from a primary.
-func (s *Server) readShared() (edition, error) { return readEdition(s.ServerPath(sharedFile)) }
+func (k *Keeper) readShared() (edition, error) { return readEdition(k.ServerPath(SharedFile)) }
 
 // readBase takes a data directory without the file to have none of the values that this node has heard of.
-func (s *Server) readBase() edition {
-	if base, err := readEdition(s.DataPath(baseFile)); err == nil {
+func (k *Keeper) readBase() edition {
+	if base, err := readEdition(k.DataPath(BaseFile)); err == nil {
 		return base
 	}
-	heard, _ := s.readShared() // a new node has none
+	heard, _ := k.readShared() // a new node has none
 	unknown := pgconf.Parse(heard.text)
 	for name := range unknown {
 		unknown[name] = unsure
@@ -80,35 +80,35 @@ func (e edition) unsureOf(names []string) edition {
 }
 
 // noteIntent comes before the changes. One that was stored and never noted would pass for this node's own, and outlive the primary's RESET.
-func (s *Server) noteIntent(base edition, changes pgconf.Values) error {
-	stored := s.readOverrides()
+func (k *Keeper) noteIntent(base edition, changes pgconf.Values) error {
+	stored := k.ReadOverrides()
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(changes)), func(name string) bool { return changes[name] == stored[name] })
 	if len(names) == 0 {
 		return nil
 	}
-	return s.writeEdition(s.DataPath(baseFile), base.unsureOf(names))
+	return k.writeEdition(k.DataPath(BaseFile), base.unsureOf(names))
 }
 
 // noteShared follows the changes. Those that were refused, or are only proposed, stay as they were before, and so are tried again.
-func (s *Server) noteShared(e, before edition, unstored []string) error {
+func (k *Keeper) noteShared(e, before edition, unstored []string) error {
 	kept, base := pgconf.Parse(before.text), pgconf.Parse(e.text)
 	for _, name := range unstored {
 		base.Apply(pgconf.Values{name: kept[name]})
 	}
-	err := s.writeEdition(s.ServerPath(sharedFile), e)
-	if err != nil && bytes.Equal(base.Text(), s.readBase().text) {
+	err := k.writeEdition(k.ServerPath(SharedFile), e)
+	if err != nil && bytes.Equal(base.Text(), k.readBase().text) {
 		return err
 	}
 	// The base must fit the data, also while the agent's directory is full.
-	return errors.Join(err, s.writeEdition(s.DataPath(baseFile), edition{e.epoch, e.serial, base.Text()}))
+	return errors.Join(err, k.writeEdition(k.DataPath(BaseFile), edition{e.epoch, e.serial, base.Text()}))
 }
 
 // stampOverrides gives a primary's overrides as they are now. The clock keeps a serial
 // number from being used twice, if the agent dies between publishing and storing it.
-func (s *Server) stampOverrides() edition {
-	last, _ := s.readShared() // the first has none before it
-	proposed, _ := s.readProposed()
-	now := edition{s.Leads(), last.serial, proposed.Shared().Text()}
+func (k *Keeper) stampOverrides() edition {
+	last, _ := k.readShared() // the first has none before it
+	proposed, _ := k.readProposed()
+	now := edition{k.Leads(), last.serial, proposed.Shared().Text()}
 	if now.epoch == 0 {
 		return last // the server has just stopped
 	}
@@ -119,9 +119,9 @@ func (s *Server) stampOverrides() edition {
 }
 
 // changesSince gives an empty value to what is to be reset, as is a size with which this server could not start.
-func (e edition) changesSince(before edition, p *profile) pgconf.Values {
+func (e edition) changesSince(before edition, p *Profile) pgconf.Values {
 	now, changes := pgconf.Parse(e.text).Shared(), pgconf.Values{}
-	for _, name := range differences(pgconf.Parse(before.text), now) {
+	for _, name := range Differences(pgconf.Parse(before.text), now) {
 		if changes[name] = now[name]; now.Number(name) < p.sizes[name] {
 			changes[name] = ""
 		}
@@ -129,144 +129,144 @@ func (e edition) changesSince(before edition, p *profile) pgconf.Values {
 	return changes
 }
 
-func (s *Server) copyOverrides(e edition, p *profile) (refused []string, err error) {
-	s.sharing.obeying.Lock()
-	defer s.sharing.obeying.Unlock()
-	leads, following := s.Epochs()
+func (k *Keeper) copyOverrides(e edition, p *Profile) (refused []string, err error) {
+	k.obeying.Lock()
+	defer k.obeying.Unlock()
+	leads, following := k.Epochs()
 	promoted := leads != 0
 	if promoted {
 		return nil, errors.New("the server is being promoted")
 	}
 	e.epoch = cmp.Or(e.epoch, following) // an older agent names none
-	base := s.readBase()
+	base := k.readBase()
 	changes := e.changesSince(base, p)
-	if err := s.noteIntent(base, changes); err != nil {
+	if err := k.noteIntent(base, changes); err != nil {
 		return nil, err
 	}
-	if refused, err = s.alterSystem(changes); err != nil {
+	if refused, err = k.alterSystem(changes); err != nil {
 		return nil, err
 	}
-	return refused, s.noteShared(e, base, refused)
+	return refused, k.noteShared(e, base, refused)
 }
 
-// Overrides implements engine.Heir.
-func (s *Server) Overrides() cluster.Overrides {
-	e, _ := s.readShared() // a new node has none
-	refused := !maps.Equal(pgconf.Parse(e.text), pgconf.Parse(s.readBase().text))
+// Overrides is that of engine.Heir.
+func (k *Keeper) Overrides() cluster.Overrides {
+	e, _ := k.readShared() // a new node has none
+	refused := !maps.Equal(pgconf.Parse(e.text), pgconf.Parse(k.readBase().text))
 	return cluster.Overrides{Epoch: e.epoch, Serial: e.serial, Text: base64.StdEncoding.EncodeToString(e.text), Refused: refused}
 }
 
-// Inherit implements engine.Heir.
-func (s *Server) Inherit(o cluster.Overrides) { s.sharing.inherited = o }
+// Inherit is that of engine.Heir.
+func (k *Keeper) Inherit(o cluster.Overrides) { k.inherited = o }
 
 // catchUpOverrides is copyOverrides for a server that may not answer. It takes
 // the edition that this node last heard instead, unless the offered one is newer.
-func (s *Server) catchUpOverrides(offered edition, p *profile) error {
-	s.sharing.obeying.Lock()
-	defer s.sharing.obeying.Unlock()
-	e, err := s.readShared()
+func (k *Keeper) catchUpOverrides(offered edition, p *Profile) error {
+	k.obeying.Lock()
+	defer k.obeying.Unlock()
+	e, err := k.readShared()
 	if offered.compare(e) > 0 {
 		e = offered
 	} else if err != nil {
 		return nil //nolint:nilerr // a new node has none
 	}
-	base := s.readBase()
+	base := k.readBase()
 	if e.compare(base) < 0 {
 		return nil // it is the agent's directory that has come back old
 	}
 	var refused []string
-	changes, stored := e.changesSince(base, p), s.readOverrides()
+	changes, stored := e.changesSince(base, p), k.ReadOverrides()
 	for name, value := range changes {
 		if value == "" || value == stored[name] {
 			continue
 		}
 		// A value that ALTER SYSTEM would refuse keeps a server from starting.
-		if err := s.Tools.CheckValues(map[string]string{name: pgconf.Plain(value)}); err != nil {
-			s.Opts.Log.Warn(refusedSetting, "setting", name, "error", err)
+		if err := k.Tools.CheckValues(map[string]string{name: pgconf.Plain(value)}); err != nil {
+			k.Opts.Log.Warn(refusedSetting, "setting", name, "error", err)
 			refused = append(refused, name)
 			delete(changes, name)
 		}
 	}
-	if err := s.noteIntent(base, changes); err != nil {
+	if err := k.noteIntent(base, changes); err != nil {
 		return err
 	}
-	if err := s.storeOverrides(changes); err != nil {
+	if err := k.storeOverrides(changes); err != nil {
 		return err
 	}
-	return s.noteShared(e, base, refused)
+	return k.noteShared(e, base, refused)
 }
 
-// updateOverrides comes before a start, which may fail for just what the primary has since taken back.
-func (s *Server) updateOverrides() {
+// UpdateOverrides comes before a start, which may fail for just what the primary has since taken back.
+func (k *Keeper) UpdateOverrides() {
 	var b bulletin
 	var err error
-	if beat := s.Opts.Leader(); beat != nil && beat.Bulletin != nil {
+	if beat := k.Opts.Leader(); beat != nil && beat.Bulletin != nil {
 		err = json.Unmarshal(beat.Bulletin.Body, &b)
 	}
-	if err := errors.Join(err, s.catchUpOverrides(b.edition(), &profile{})); err != nil {
-		s.Opts.Log.Warn("the server starts without the primary's last ALTER SYSTEM", "error", err)
+	if err := errors.Join(err, k.catchUpOverrides(b.edition(), &Profile{})); err != nil {
+		k.Opts.Log.Warn("the server starts without the primary's last ALTER SYSTEM", "error", err)
 	}
 }
 
-// ownOverrides is a node's AutoConf and baseFile, since every way of rebuilding copies the source's.
-type ownOverrides struct {
+// Saved is a node's AutoConf and BaseFile, since every way of rebuilding copies the source's.
+type Saved struct {
 	Own  []byte
 	Base []byte `json:",omitempty"`
 	// Files is ownFiles, as it was before the first attempt.
 	Files []string `json:",omitempty"`
 }
 
-func (s *Server) saveOverrides() (o ownOverrides) {
-	o.Own, _ = os.ReadFile(s.DataPath(pgconf.AutoConf)) // it need not exist
-	o.Base, _ = os.ReadFile(s.DataPath(baseFile))       // likewise
-	o.Files = s.ownFiles()
+func (k *Keeper) SaveOverrides(files []string) (o Saved) {
+	o.Own, _ = os.ReadFile(k.DataPath(pgconf.AutoConf)) // it need not exist
+	o.Base, _ = os.ReadFile(k.DataPath(BaseFile))       // likewise
+	o.Files = files
 	return o
 }
 
-// restoreOverrides takes, for a node that had none, the source's as an old edition of the primary's. So what the primary lacks is reset.
-func (s *Server) restoreOverrides(o ownOverrides) error {
+// RestoreOverrides takes, for a node that had none, the source's as an old edition of the primary's. So what the primary lacks is reset.
+func (k *Keeper) RestoreOverrides(o Saved) error {
 	if o.Own == nil {
-		o.Own = s.readOverrides().Shared().Text()
+		o.Own = k.ReadOverrides().Shared().Text()
 		o.Base = append(fmt.Appendf(nil, editionLine, 0, 0), o.Own...)
 	}
-	if err := s.Tools.Write(s.DataPath(pgconf.AutoConf), o.Own); err != nil {
+	if err := k.Tools.Write(k.DataPath(pgconf.AutoConf), o.Own); err != nil {
 		return err
 	}
 	if o.Base == nil {
-		return pgnode.RemoveIfExists(s.DataPath(baseFile))
+		return pgnode.RemoveIfExists(k.DataPath(BaseFile))
 	}
-	return s.Tools.Write(s.DataPath(baseFile), o.Base)
+	return k.Tools.Write(k.DataPath(BaseFile), o.Base)
 }
 
 // storeOverrides is alterSystem for a server that may not answer.
-func (s *Server) storeOverrides(changes pgconf.Values) error {
-	return s.editOverrides(func(o pgconf.Values) { o.Apply(changes) })
+func (k *Keeper) storeOverrides(changes pgconf.Values) error {
+	return k.EditOverrides(func(o pgconf.Values) { o.Apply(changes) })
 }
 
-// takeOverSettings comes before a promotion, after which sessions must have the settings that they had.
+// TakeOverSettings comes before a promotion, after which sessions must have the settings that they had.
 // So it undoes what ALTER SYSTEM has done to them on this standby alone. A failure does not stop a failover.
-func (s *Server) takeOverSettings() {
-	s.sharing.mu.Lock()
-	p := cmp.Or(s.sharing.profile, &profile{})
-	s.sharing.mu.Unlock()
-	newest := s.sharing.inherited
+func (k *Keeper) TakeOverSettings() {
+	k.mu.Lock()
+	p := cmp.Or(k.profile, &Profile{})
+	k.mu.Unlock()
+	newest := k.inherited
 	text, err := base64.StdEncoding.DecodeString(newest.Text)
 	if err == nil {
-		err = s.catchUpOverrides(edition{newest.Epoch, newest.Serial, text}, p)
+		err = k.catchUpOverrides(edition{newest.Epoch, newest.Serial, text}, p)
 	}
 	if err != nil {
-		s.Opts.Log.Error("cannot take over the old primary's last ALTER SYSTEM", "error", err)
+		k.Opts.Log.Error("cannot take over the old primary's last ALTER SYSTEM", "error", err)
 	}
-	e, err := readEdition(s.DataPath(baseFile))
+	e, err := readEdition(k.DataPath(BaseFile))
 	if err != nil {
 		return
 	}
 	shared := pgconf.Parse(e.text)
-	for _, name := range differences(s.readOverrides(), shared) {
-		if !p.bearsOnAnswers(name) || shared[name] == unsure {
+	for _, name := range Differences(k.ReadOverrides(), shared) {
+		if !p.BearsOnAnswers(name) || shared[name] == unsure {
 			continue
 		}
-		err := s.storeOverrides(pgconf.Values{name: shared[name]})
-		s.Opts.Log.Warn("undoing ALTER SYSTEM that the old primary did not share", "setting", name, "error", err)
+		err := k.storeOverrides(pgconf.Values{name: shared[name]})
+		k.Opts.Log.Warn("undoing ALTER SYSTEM that the old primary did not share", "setting", name, "error", err)
 	}
 }

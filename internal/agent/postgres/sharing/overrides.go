@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"context"
@@ -17,52 +17,52 @@ import (
 	"holdfast/internal/agent/postgres/pgnode"
 )
 
-func (s *Server) readOverrides() pgconf.Values {
-	text, _ := os.ReadFile(s.DataPath(pgconf.AutoConf)) // it need not exist
+func (k *Keeper) ReadOverrides() pgconf.Values {
+	text, _ := os.ReadFile(k.DataPath(pgconf.AutoConf)) // it need not exist
 	return pgconf.Parse(text)
 }
 
-// editOverrides is for a server that may not answer. It can still cross with ALTER SYSTEM, which alterSystem cannot.
-func (s *Server) editOverrides(edit func(pgconf.Values)) error {
-	s.overridesMu.Lock()
-	defer s.overridesMu.Unlock()
-	for next := s.DataPath(pgconf.AutoConf + ".next"); ; {
-		before := s.readOverrides()
+// EditOverrides is for a server that may not answer. It can still cross with ALTER SYSTEM, which alterSystem cannot.
+func (k *Keeper) EditOverrides(edit func(pgconf.Values)) error {
+	k.overridesMu.Lock()
+	defer k.overridesMu.Unlock()
+	for next := k.DataPath(pgconf.AutoConf + ".next"); ; {
+		before := k.ReadOverrides()
 		after := maps.Clone(before)
 		if edit(after); maps.Equal(before, after) {
 			return pgnode.RemoveIfExists(next)
 		}
-		if err := s.Tools.Write(next, append([]byte("# Written by ALTER SYSTEM, and by the agent.\n"), after.Text()...)); err != nil {
+		if err := k.Tools.Write(next, append([]byte("# Written by ALTER SYSTEM, and by the agent.\n"), after.Text()...)); err != nil {
 			return err
 		}
-		if maps.Equal(before, s.readOverrides()) { // or else ALTER SYSTEM has run while that reached the disk
-			return errors.Join(os.Rename(next, s.DataPath(pgconf.AutoConf)), pgnode.SyncDir(s.Opts.DataDir))
+		if maps.Equal(before, k.ReadOverrides()) { // or else ALTER SYSTEM has run while that reached the disk
+			return errors.Join(os.Rename(next, k.DataPath(pgconf.AutoConf)), pgnode.SyncDir(k.Opts.DataDir))
 		}
 	}
 }
 
-func (s *Server) dropReservedOverrides() error {
-	if len(s.readOverrides().Reserved()) == 0 {
+func (k *Keeper) DropReservedOverrides() error {
+	if len(k.ReadOverrides().Reserved()) == 0 {
 		return nil // without waiting for another edit to reach the disk
 	}
-	return s.editOverrides(func(o pgconf.Values) {
+	return k.EditOverrides(func(o pgconf.Values) {
 		names := o.Reserved()
-		s.Opts.Log.Warn("undoing ALTER SYSTEM for settings that failover depends on", "settings", strings.Join(names, ", "))
+		k.Opts.Log.Warn("undoing ALTER SYSTEM for settings that failover depends on", "settings", strings.Join(names, ", "))
 		maps.DeleteFunc(o, func(name, _ string) bool { return slices.Contains(names, name) })
 	})
 }
 
-// dropLowSizes removes the overrides with which a standby could not start.
-func (s *Server) dropLowSizes(least map[string]uint64) error {
-	return s.editOverrides(func(o pgconf.Values) {
+// DropLowSizes removes the overrides with which a standby could not start.
+func (k *Keeper) DropLowSizes(least map[string]uint64) error {
+	return k.EditOverrides(func(o pgconf.Values) {
 		maps.DeleteFunc(o, func(name, _ string) bool { return o.Number(name) < least[name] })
 	})
 }
 
 // recordSizes puts the running server's sizes where a base backup takes them along.
 // With PostgreSQL's defaults, the restored server would refuse to start.
-func (s *Server) recordSizes(running map[string]uint64) error {
-	stored, changes := s.readOverrides(), pgconf.Values{}
+func (k *Keeper) recordSizes(running map[string]uint64) error {
+	stored, changes := k.ReadOverrides(), pgconf.Values{}
 	for name, size := range running {
 		if stored.Number(name) < size {
 			changes[name] = pgconf.Quote(strconv.FormatUint(size, 10))
@@ -71,7 +71,7 @@ func (s *Server) recordSizes(running map[string]uint64) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	return s.storeOverrides(changes) // the gate would hold ALTER SYSTEM for a bulletin, which waits for this
+	return k.storeOverrides(changes) // the gate would hold ALTER SYSTEM for a bulletin, which waits for this
 }
 
 // databaseObjects are the settings whose values ALTER SYSTEM looks for in the catalog. The agent's database may lack them, or replay be short of them.
@@ -80,16 +80,16 @@ var databaseObjects = []string{"default_text_search_config", "default_table_acce
 const refusedSetting = "this server refuses a setting that the primary has"
 
 // alterSystem resets the settings that have no value. One that this server refuses is left as it is.
-func (s *Server) alterSystem(changes pgconf.Values) (refused []string, err error) {
-	conn := pgnode.Session{Config: s.Login}
+func (k *Keeper) alterSystem(changes pgconf.Values) (refused []string, err error) {
+	conn := pgnode.Session{Config: k.Login}
 	defer conn.Close()
-	stored := s.readOverrides()
+	stored := k.ReadOverrides()
 	for name, value := range changes {
 		if stored[name] == value {
 			continue
 		}
 		if value != "" && slices.Contains(databaseObjects, name) {
-			if err := s.editOverrides(func(o pgconf.Values) { o[name] = value }); err != nil {
+			if err := k.EditOverrides(func(o pgconf.Values) { o[name] = value }); err != nil {
 				return nil, err
 			}
 			continue
@@ -106,7 +106,7 @@ func (s *Server) alterSystem(changes pgconf.Values) (refused []string, err error
 		}
 		cancel()
 		if _, answered := errors.AsType[*pgconn.PgError](err); answered && conn.Conn != nil {
-			s.Opts.Log.Warn(refusedSetting, "setting", name, "error", err)
+			k.Opts.Log.Warn(refusedSetting, "setting", name, "error", err)
 			refused = append(refused, name)
 		} else if err != nil {
 			return nil, err

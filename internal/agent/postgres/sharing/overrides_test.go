@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"cmp"
@@ -19,10 +19,10 @@ import (
 	"holdfast/internal/shared/cluster"
 )
 
-// profile is a server's settings as they are in force, before any role, database or session has a say.
-type profile struct {
+// Profile is a server's settings as they are in force, before any role, database or session has a say.
+type Profile struct {
 	answers     map[string]string // those that bear on what a client is told, and are not empty; in ASCII
-	known       []string          // the names of PostgreSQL's own among them, empty or not
+	Known       []string          // the names of PostgreSQL's own among them, empty or not
 	custom      []string          // the names with a dot that a settings file has, or had
 	sizes       map[string]uint64
 	archiveMode string
@@ -31,8 +31,8 @@ type profile struct {
 	edited      time.Time // the data directory's postgresql.conf
 }
 
-// namesQuery takes its categories from the server, so that a new release's settings are covered.
-const namesQuery = `
+// NamesQuery takes its categories from the server, so that a new release's settings are covered.
+const NamesQuery = `
 select array(select lower(name) from pg_settings
               where (category like 'Client Connection Defaults%' or category like 'Version and Platform Compatibility%')
                 and context in ('user', 'superuser')
@@ -45,16 +45,16 @@ func isCustom(name string) bool {
 	return dotted && !slices.Contains([]string{"auto_explain", "pg_stat_statements", "basic_archive", "pgaudit"}, module)
 }
 
-func (p *profile) archives() bool { return p.archiveMode != "off" }
+func (p *Profile) archives() bool { return p.archiveMode != "off" }
 
-func (p *profile) bearsOnAnswers(name string) bool {
-	return isCustom(name) || slices.Contains(p.known, name)
+func (p *Profile) BearsOnAnswers(name string) bool {
+	return isCustom(name) || slices.Contains(p.Known, name)
 }
 
 // readProfile asks through a replication connection, the only kind that has no defaults of a role or a database.
-func (s *Server) readProfile(ctx context.Context, custom []string) (*profile, error) {
-	p := &profile{applied: digest(s.readOverrides().Shared()), edited: s.edited("postgresql.conf")}
-	return p, p.read(ctx, s.Login, map[string]string{"replication": "true"}, custom)
+func (k *Keeper) readProfile(ctx context.Context, custom []string) (*Profile, error) {
+	p := &Profile{applied: digest(k.ReadOverrides().Shared()), edited: k.edited("postgresql.conf")}
+	return p, p.read(ctx, k.Login, map[string]string{"replication": "true"}, custom)
 }
 
 // Answers is the settings in force that bear on what a client is told, on a server that another program runs.
@@ -69,7 +69,7 @@ type Answers struct {
 // Reread logs in with just those startup parameters. The user may have no right to a replication
 // connection, so a default of that role or of its database hides the server's value.
 func (a Answers) Reread(ctx context.Context, admin *pgx.ConnConfig, startup map[string]string) (Answers, error) {
-	var p profile
+	var p Profile
 	if err := p.read(ctx, admin, startup, a.custom); err != nil {
 		return a, err
 	}
@@ -82,18 +82,18 @@ func (a Answers) Drift(primary Answers) string {
 }
 
 func describeDrift(own, primary map[string]string) string {
-	if names := differences(own, primary); len(names) > 0 {
+	if names := Differences(own, primary); len(names) > 0 {
 		return "its settings differ from the primary's: " + strings.Join(names, ", ")
 	}
 	return ""
 }
 
 // read is given the custom settings that were seen before, since one can only be asked for by its name.
-func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[string]string, custom []string) error {
+func (p *Profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[string]string, custom []string) error {
 	p.answers, p.sizes = map[string]string{}, map[string]uint64{}
 	names := admin.Copy()
 	names.RuntimeParams["lc_messages"] = "C" // the categories are translated
-	if err := pgnode.Once(ctx, names, namesQuery+","+collationColumns, &p.known, &p.custom, &p.collations.Libc, &p.collations.ICU); err != nil {
+	if err := pgnode.Once(ctx, names, NamesQuery+","+collationColumns, &p.Known, &p.custom, &p.collations.Libc, &p.collations.ICU); err != nil {
 		return err
 	}
 	p.custom = slices.DeleteFunc(slices.Concat(p.custom, custom), func(name string) bool { return !isCustom(name) })
@@ -124,7 +124,7 @@ func (p *profile) read(ctx context.Context, admin *pgx.ConnConfig, startup map[s
 			return err
 		}
 	}
-	for _, name := range slices.Concat(p.known, p.custom) {
+	for _, name := range slices.Concat(p.Known, p.custom) {
 		if values[name] != "" {
 			p.answers[name] = strconv.QuoteToASCII(values[name])
 		}
@@ -140,8 +140,8 @@ func digest(settings map[string]string) string {
 	return fmt.Sprintf("%.12x", sha256.Sum256(pgconf.Values(settings).Text()))
 }
 
-// differences names the settings that are not the same in both. It gives no values, which may be secrets.
-func differences(a, b map[string]string) []string {
+// Differences names the settings that are not the same in both. It gives no values, which may be secrets.
+func Differences(a, b map[string]string) []string {
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)))))
 	return slices.DeleteFunc(names, func(name string) bool { return a[name] == b[name] })
 }

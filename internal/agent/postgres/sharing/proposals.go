@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"context"
@@ -19,35 +19,34 @@ import (
 // hostBound matches the settings with values that one host accepts and another refuses, though both have one build of PostgreSQL.
 var hostBound = regexp.MustCompile(`^(max_stack_depth|lc_\w+|(log_)?timezone|timezone_abbreviations)$`)
 
-// readProposed is readOverrides with the effect of a statement that the gate holds.
-func (s *Server) readProposed() (_ pgconf.Values, held bool) {
-	if text, err := os.ReadFile(s.DataPath(loggate.Proposed)); err == nil {
+// readProposed is ReadOverrides with the effect of a statement that the gate holds.
+func (k *Keeper) readProposed() (_ pgconf.Values, held bool) {
+	if text, err := os.ReadFile(k.DataPath(loggate.Proposed)); err == nil {
 		return pgconf.Parse(text), true
 	}
-	return s.readOverrides(), false
+	return k.ReadOverrides(), false
 }
 
 // startDeciding follows the sight of a held statement. The caller holds the lock of sharing.
-func (s *Server) startDeciding() {
-	k := &s.sharing
-	if k.deciding || s.Opts.Carry == nil {
+func (k *Keeper) startDeciding() {
+	if k.deciding || k.Opts.Carry == nil {
 		return
 	}
 	k.deciding = true
 	go func() {
-		if err := s.decide(); err != nil {
-			s.Opts.Log.Warn("an ALTER SYSTEM fails", "error", err)
+		if err := k.decide(); err != nil {
+			k.Opts.Log.Warn("an ALTER SYSTEM fails", "error", err)
 		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.deciding = false
-		s.noticeEdit()
-		s.startSharing()
+		k.noticeEdit()
+		k.startSharing()
 	}()
 }
 
-func (s *Server) decide() error {
-	path := s.DataPath(loggate.Proposed)
+func (k *Keeper) decide() error {
+	path := k.DataPath(loggate.Proposed)
 	file, err := os.Open(path) // while it is open, no later proposal can pass for the same file
 	if err != nil {
 		return nil //nolint:nilerr // it has been decided
@@ -58,11 +57,11 @@ func (s *Server) decide() error {
 		return err
 	}
 	proposed := pgconf.Parse(text).Shared()
-	if changed := differences(s.readOverrides().Shared(), proposed); len(changed) > 0 {
+	if changed := Differences(k.ReadOverrides().Shared(), proposed); len(changed) > 0 {
 		set := slices.DeleteFunc(changed, func(name string) bool { return proposed[name] == "" })
 		ctx, cancel := context.WithTimeout(context.Background(), loggate.ProposalPatience*9/10)
 		defer cancel()
-		err = s.Opts.Carry(ctx, engine.Proposal{Settings: set, NeedsAll: slices.ContainsFunc(set, hostBound.MatchString)})
+		err = k.Opts.Carry(ctx, engine.Proposal{Settings: set, NeedsAll: slices.ContainsFunc(set, hostBound.MatchString)})
 	}
 	outcome := pgconf.AutoConf
 	if errors.Is(err, engine.ErrRefusedSetting) {
@@ -71,11 +70,11 @@ func (s *Server) decide() error {
 		outcome = loggate.Late
 	}
 
-	s.overridesMu.Lock()
-	defer s.overridesMu.Unlock()
+	k.overridesMu.Lock()
+	defer k.overridesMu.Unlock()
 	opened, _ := file.Stat() // a failure makes them differ
 	if now, _ := os.Stat(path); !os.SameFile(opened, now) {
 		return errors.New("the statement has stopped waiting")
 	}
-	return errors.Join(err, os.Rename(path, s.DataPath(outcome))) // the server syncs it
+	return errors.Join(err, os.Rename(path, k.DataPath(outcome))) // the server syncs it
 }

@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"context"
@@ -31,8 +31,7 @@ func describeCollations(own, primary cluster.Collations) string {
 }
 
 // Collations is those of the running server, as far as they are known.
-func (s *Server) Collations() cluster.Collations {
-	k := &s.sharing
+func (k *Keeper) Collations() cluster.Collations {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.profile == nil {
@@ -41,15 +40,15 @@ func (s *Server) Collations() cluster.Collations {
 	return k.profile.collations
 }
 
-// sortsOtherwise is cluster.Settled.SortsOtherwise. A server that has heard from no primary goes by what its databases were made with.
-func (s *Server) sortsOtherwise(ctx context.Context) (otherwise bool) {
-	k, instance := &s.sharing, s.Instance()
+// SortsOtherwise is cluster.Settled.SortsOtherwise. A server that has heard from no primary goes by what its databases were made with.
+func (k *Keeper) SortsOtherwise(ctx context.Context, conn *pgnode.Session, closed bool) (otherwise bool) {
+	instance := k.Instance()
 	k.mu.Lock()
 	heard := k.instance == instance && k.knows != "" && k.profile != nil
 	otherwise = heard && k.profile.collations.Difference(k.leader.Collations) != ""
 	k.mu.Unlock()
-	if !heard && !s.isClosed() {
-		_ = s.ops.Row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
+	if !heard && !closed {
+		_ = conn.Row(ctx, otherThanMadeQuery, &otherwise) // that only orders the candidates
 	}
 	return otherwise
 }

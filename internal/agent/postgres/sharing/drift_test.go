@@ -1,4 +1,4 @@
-package postgres
+package sharing
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ func TestAStandbySaysThatItsPrimaryDoesNotArchive(t *testing.T) {
 		mode, knows     string
 		primary, faulty bool
 	}{{"on", "a", true, false}, {"off", "a", false, false}, {"off", "a", true, true}, {"on", "a", false, true}, {"on", "", false, false}} {
-		k := &settingsKeeper{knows: c.knows, profile: &profile{archiveMode: c.mode}, leader: bulletin{Archives: c.primary}}
+		k := &Keeper{knows: c.knows, profile: &Profile{archiveMode: c.mode}, leader: bulletin{Archives: c.primary}}
 		if fault := k.archiveDrift(); (fault != "") != c.faulty {
 			t.Errorf("%+v: %q", c, fault)
 		}

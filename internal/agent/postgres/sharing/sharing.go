@@ -1,4 +1,5 @@
-package postgres
+// Package sharing gives every node what ALTER SYSTEM has set on the primary, and compares the settings in force.
+package sharing
 
 import (
 	"bytes"
@@ -34,8 +35,13 @@ type bulletin struct {
 
 func (b bulletin) edition() edition { return edition{b.Epoch, b.Serial, b.Overrides} }
 
-// settingsKeeper is the state of the work on settings that Status starts.
-type settingsKeeper struct {
+// Keeper is the state of the work on settings that Status starts.
+type Keeper struct {
+	*pgnode.Node
+
+	overridesMu sync.Mutex // orders the agent's writes of postgresql.auto.conf
+	bar         alterBar
+
 	inherited cluster.Overrides // belongs to the ops
 	obeying   sync.Mutex        // is held while a standby makes the primary's changes
 
@@ -54,7 +60,7 @@ type settingsKeeper struct {
 	readAt   time.Time // when the others are due
 	stale    bool      // there is work other than that
 
-	profile *profile
+	profile *Profile
 	digest  string            // of its answers
 	own     *cluster.Bulletin // of a primary
 	offered *cluster.Bulletin // to a standby
@@ -64,12 +70,11 @@ type settingsKeeper struct {
 }
 
 // Reloaded says that the server has been seen to read its files.
-func (s *Server) Reloaded() {
-	k := &s.sharing
+func (k *Keeper) Reloaded() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.noteReload()
-	s.startSharing()
+	k.noteReload()
+	k.startSharing()
 }
 
 const (
@@ -81,33 +86,31 @@ const (
 
 // noteReload has the profile read again. The agent's own reloads, of which a promotion and a brake
 // make several, do not send all reads to the primary meanwhile, unless an edit was waiting for one.
-func (s *Server) noteReload() {
-	k := &s.sharing
+func (k *Keeper) noteReload() {
 	if k.read == k.reloads {
 		k.readAt = time.Now().Add(ownReloadPause)
 	}
 	k.reloads++
-	at, p := s.ReloadedAt.Load(), k.profile
-	if at == nil || time.Since(*at) > ownReload || p == nil || p.applied != digest(s.readOverrides().Shared()) ||
-		!p.edited.Equal(s.edited("postgresql.conf")) {
+	at, p := k.ReloadedAt.Load(), k.profile
+	if at == nil || time.Since(*at) > ownReload || p == nil || p.applied != digest(k.ReadOverrides().Shared()) ||
+		!p.edited.Equal(k.edited("postgresql.conf")) {
 		k.doubted = k.reloads
 	}
 }
 
-func (k *settingsKeeper) outdated() bool {
+func (k *Keeper) outdated() bool {
 	return k.read < k.doubted || k.read < k.reloads && time.Now().After(k.readAt)
 }
 
-func (s *Server) edited(file string) (at time.Time) {
-	if info, err := os.Stat(s.DataPath(file)); err == nil {
+func (k *Keeper) edited(file string) (at time.Time) {
+	if info, err := os.Stat(k.DataPath(file)); err == nil {
 		at = info.ModTime()
 	}
 	return at
 }
 
 // Digest is that of the settings in force, or empty if they may have changed.
-func (s *Server) Digest() string {
-	k := &s.sharing
+func (k *Keeper) Digest() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.read < k.doubted {
@@ -117,52 +120,50 @@ func (s *Server) Digest() string {
 }
 
 // BulletinID is empty unless the primary's bulletin is up to date.
-func (s *Server) BulletinID() string {
-	k := &s.sharing
+func (k *Keeper) BulletinID() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	s.noticeEdit() // Status may not have yet
-	if s.startSharing(); k.own != nil && !k.stale && !k.working {
+	k.noticeEdit() // Status may not have yet
+	if k.startSharing(); k.own != nil && !k.stale && !k.working {
 		return k.own.ID
 	}
 	return ""
 }
 
 // noticeEdit reads the file, since two edits can give it the same time. The caller holds the lock.
-func (s *Server) noticeEdit() {
-	k := &s.sharing
+func (k *Keeper) noticeEdit() {
 	if k.standby {
 		return
 	}
-	o, held := s.readProposed()
+	o, held := k.readProposed()
 	if text := o.Shared().Text(); !bytes.Equal(text, k.stored) || held != k.held {
 		k.stored, k.held, k.stale = text, held, true
 	}
 	if held {
-		s.startDeciding()
+		k.startDeciding()
 	}
 }
 
-func (s *Server) tendSettings(status *cluster.Status, instance string, standby bool, loaded time.Time) {
-	k, beat := &s.sharing, s.Opts.Leader()
+func (k *Keeper) Tend(status *cluster.Status, instance string, standby bool, loaded time.Time) {
+	beat := k.Opts.Leader()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if instance != k.instance {
 		k.profile, k.digest, k.knows = nil, "", "" // the data may be other data
 	}
 	if instance != k.instance || !loaded.Equal(k.loaded) {
-		s.noteReload()
+		k.noteReload()
 	}
 	if standby != k.standby {
 		k.own, k.offered, k.knows, k.leader, k.refused = nil, nil, "", bulletin{}, nil
 	}
 	k.stale = k.stale || standby != k.standby
 	k.instance, k.standby, k.loaded = instance, standby, loaded
-	s.noticeEdit()
+	k.noticeEdit()
 	if standby && beat != nil && beat.Bulletin != nil && beat.Bulletin.ID != k.knows {
 		k.offered, k.stale = beat.Bulletin, true
 	}
-	s.startSharing()
+	k.startSharing()
 
 	status.Bulletin = k.own
 	if standby {
@@ -179,21 +180,21 @@ func (s *Server) tendSettings(status *cluster.Status, instance string, standby b
 	}
 }
 
-func (k *settingsKeeper) refusal() string {
+func (k *Keeper) refusal() string {
 	if len(k.refused) == 0 {
 		return ""
 	}
 	return "it refuses what ALTER SYSTEM has set on the primary: " + strings.Join(k.refused, ", ")
 }
 
-func (k *settingsKeeper) drift() string {
+func (k *Keeper) drift() string {
 	if k.knows == "" || k.profile == nil {
 		return ""
 	}
 	return cmp.Or(describeCollations(k.profile.collations, k.leader.Collations), describeDrift(k.profile.answers, k.leader.Answers))
 }
 
-func (k *settingsKeeper) archiveDrift() string {
+func (k *Keeper) archiveDrift() string {
 	switch {
 	case k.knows == "" || k.profile == nil || k.leader.Archives == k.profile.archives():
 		return ""
@@ -203,52 +204,49 @@ func (k *settingsKeeper) archiveDrift() string {
 	return "archive_mode is off on the primary, so the archive is getting a hole; turn it on there, and then take a new base backup"
 }
 
-// Faults lists what the agent knows to be wrong with this server, which SQL does not show.
-func (s *Server) Faults() []string {
-	k := &s.sharing
+// Fault has a line, which may be empty, for each way in which this server differs from the primary.
+func (k *Keeper) Fault() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return strings.FieldsFunc(k.refusal()+"\n"+k.drift()+"\n"+k.archiveDrift()+"\n"+s.archive.Fault(), func(r rune) bool { return r == '\n' })
+	return k.refusal() + "\n" + k.drift() + "\n" + k.archiveDrift()
 }
 
 // startSharing works beside Status, since that takes logins and writes. The caller holds the lock.
-func (s *Server) startSharing() {
-	k := &s.sharing
+func (k *Keeper) startSharing() {
 	if k.working || k.instance == "" || !k.outdated() && !k.stale || time.Now().Before(k.retryAt) {
 		return
 	}
 	k.working, k.stale = true, false
 	go func() {
-		err := s.share()
+		err := k.share()
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if k.working = false; err != nil {
-			s.Opts.Log.Debug("cannot compare the server's settings", "error", err)
+			k.Opts.Log.Debug("cannot compare the server's settings", "error", err)
 			k.stale, k.retryAt = true, time.Now().Add(pgnode.CheckInterval)
 		}
-		if s.startSharing(); err == nil {
-			s.Opts.Changed()
+		if k.startSharing(); err == nil {
+			k.Opts.Changed()
 		}
 	}()
 }
 
-func (s *Server) share() error {
-	k := &s.sharing
+func (k *Keeper) share() error {
 	k.mu.Lock()
 	instance, standby, reloads, p, offered := k.instance, k.standby, k.reloads, k.profile, k.offered
 	outdated := k.outdated()
 	k.mu.Unlock()
-	if instance != s.Instance() {
+	if instance != k.Instance() {
 		return errors.New("the server has stopped")
 	}
 	if !standby && p != nil && outdated {
-		_ = s.publish(p) // the overrides need not wait for the logins; any error recurs below
+		_ = k.publish(p) // the overrides need not wait for the logins; any error recurs below
 	}
 	if p == nil || outdated {
 		ctx, cancel := context.WithTimeout(context.Background(), pgnode.Patience)
 		defer cancel()
 		var err error
-		if p, err = s.readProfile(ctx, cmp.Or(p, &profile{}).custom); err != nil {
+		if p, err = k.readProfile(ctx, cmp.Or(p, &Profile{}).custom); err != nil {
 			return err
 		}
 		k.mu.Lock()
@@ -259,39 +257,37 @@ func (s *Server) share() error {
 	}
 	switch {
 	case !standby:
-		return s.publish(p)
+		return k.publish(p)
 	case offered != nil:
-		return s.obey(offered, p)
+		return k.obey(offered, p)
 	}
 	return nil
 }
 
-func (s *Server) publish(p *profile) error {
-	now := s.stampOverrides()
+func (k *Keeper) publish(p *Profile) error {
+	now := k.stampOverrides()
 	body, err := json.Marshal(bulletin{Overrides: now.text, Epoch: now.epoch, Serial: now.serial, Applied: p.applied, Answers: p.answers, Archives: p.archives(), Collations: p.collations})
 	if err != nil {
 		return err
 	}
-	k := &s.sharing
 	k.mu.Lock()
 	k.own = &cluster.Bulletin{ID: digest(map[string]string{"": string(body)}), Body: body}
 	k.mu.Unlock()
-	s.Opts.Changed()
-	onlyProposed := differences(pgconf.Parse(now.text), s.readOverrides().Shared())
-	return errors.Join(s.noteShared(now, now.unsureOf(onlyProposed), onlyProposed), s.recordSizes(p.sizes))
+	k.Opts.Changed()
+	onlyProposed := Differences(pgconf.Parse(now.text), k.ReadOverrides().Shared())
+	return errors.Join(k.noteShared(now, now.unsureOf(onlyProposed), onlyProposed), k.recordSizes(p.sizes))
 }
 
 // obey makes the primary's changes here. What was set on this standby alone stays, until the primary changes that setting.
-func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
+func (k *Keeper) obey(offered *cluster.Bulletin, p *Profile) error {
 	var b bulletin
 	if err := json.Unmarshal(offered.Body, &b); err != nil {
 		return err
 	}
-	refused, err := s.copyOverrides(b.edition(), p)
+	refused, err := k.copyOverrides(b.edition(), p)
 	if err != nil {
 		return err
 	}
-	k := &s.sharing
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	// The first bulletin has nothing to be compared with, and a reload may also have been for the primary's files.
@@ -303,8 +299,8 @@ func (s *Server) obey(offered *cluster.Bulletin, p *profile) error {
 		k.knows, k.leader, k.refused = offered.ID, b, refused
 	}
 	if reloaded {
-		defer s.ReloadedAt.Store(nil) // this one is meant to change something
-		return s.Reload()
+		defer k.ReloadedAt.Store(nil) // this one is meant to change something
+		return k.Reload()
 	}
 	return nil
 }
