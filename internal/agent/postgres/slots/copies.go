@@ -24,7 +24,7 @@ import (
 // A standby copies the failover slots by pg_sync_replication_slots. PostgreSQL makes a new copy only if the standby has kept back as many
 // catalog rows and as much log as the slot needs, which it goes by its own slots to tell. It would wait for the consumer to catch up, and
 // under load or with no consumer it would wait for ever. But the standby does have those rows, since the primary has. So the agent gives it
-// a temporary physical slot, the anchor, which keeps back just what the primary's slots do. For the sessions that miss that, see slothorizons.go.
+// a temporary physical slot, the anchor, which keeps back just what the primary's slots do. For the sessions that miss that, see horizons.go.
 
 const (
 	anchorSlot = "holdfast_anchor"

@@ -27,9 +27,9 @@ import (
 //
 //   - The primary holds its consumer back until a quorum has the log: see consumers.go.
 //   - It lists the slots that it holds back, as rows of pg_replication_origin, which are in the log. This file does that.
-//   - Each standby keeps a copy of the listed slots: see slotcopies.go.
+//   - Each standby keeps a copy of the listed slots: see copies.go.
 //
-// A new primary keeps a copy only if it is whole (slotstarts.go), and the last epoch that opened has listed the slot.
+// A new primary keeps a copy only if it is whole (starts.go), and the last epoch that opened has listed the slot.
 // journal/change-streams.md has the reasons.
 
 const (

@@ -19,7 +19,7 @@ import (
 
 // A logical slot's consumer follows a failover, so the slot would keep all log on the former primary
 // for ever. A primary's slots are therefore marked when it restarts, and the logical ones go once another node has taken over.
-// A new primary may keep only those, and its copies of failover slots: see package logicalslot, and failoverslots.go.
+// A new primary may keep only those, and its copies of failover slots: see package logicalslot, and listing.go.
 
 // The marks are files in a slot's directory, and go with it.
 const (
