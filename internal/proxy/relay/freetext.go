@@ -92,10 +92,13 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 		s.w.holdings.text.sendAhead(s, stmts, true)
 	}
 	var texts [][]byte
+	seeds := false
 	fetches := false // from a cursor whose query may have some, or fires triggers that may
 	for i := range stmts {
 		st, own := &stmts[i], [][]byte(nil)
-		if body := s.executes(st); body != nil && body[0].Splices {
+		body := s.executes(st)
+		seeds = seeds || (st.MaySeed() || body != nil && body[0].MaySeed()) && !s.w.skips(st)
+		if body != nil && body[0].Splices {
 			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
 		}
 		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
@@ -107,6 +110,9 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 			own = append(own, s.w.running())
 		}
 		texts = append(texts, own...)
+	}
+	if watch := &s.w.holdings.text.watch; seeds && watch.AheadOfSeed(s.customs(), stmts) {
+		s.runAheadOf(stmts, func(role exchange.Role) { watch.Send((*sender)(s), &s.backend.baseline, textwatch.Plan{}, role) })
 	}
 	if texts == nil && !fetches {
 		return

@@ -57,6 +57,7 @@ func (s *Session) sendAtRequestEnd() bool {
 	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
+	asked := w.holdings.text.watch.Unsampled() && w.holdings.text.watch.Sample(s.customs(), exchange.Support)
 	facts, putOff := w.tenure.AskAfter(s.asAttempt(), commit.Lasting)|w.owedIsolation()|w.sets.OwedHash(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {
@@ -66,7 +67,7 @@ func (s *Session) sendAtRequestEnd() bool {
 		s.askWithLastValues(facts)
 		return true
 	}
-	return s.askWithLastValues(facts)
+	return s.askWithLastValues(facts) || asked
 }
 
 // sendAtCommit sends the marker, the end of the transaction and the epilogue. st is as for commit.

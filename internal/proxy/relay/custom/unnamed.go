@@ -189,6 +189,7 @@ func (c *Scope) NoteUnnamed(st *effects.Statement, bind []byte, hidden bool) (ca
 	if st.Traits&(effects.RunsStableC|effects.SetsUnnamed) != 0 {
 		reach = anySettings
 	}
+	k.unnamedUnread = k.unnamedUnread || st.MaySeed()
 	_, earlier := c.askedNames()
 	if reach == anySettings {
 		t.fire(c.User)

@@ -35,6 +35,8 @@ var (
 type Watch struct {
 	owed      bool // hidden text may have run since the last answer
 	lasting   bool // unseen code may run until the end, and is asked about only there
+	seeds     bool // so may code that can only set the seed, for which no prefixes are listed
+	unsampled bool // that has run since the last sample
 	installs  bool // beside that, a statement may have made an extension, whose module the catalog lacks
 	offered   bool // the generator's seed has been sent
 	sown      bool // and the backend has taken it
@@ -77,6 +79,20 @@ func (t *Watch) Ahead(c *custom.Scope, base *Baseline, stmts []effects.Statement
 	return p, true
 }
 
+// AheadOfSeed is Ahead for statements that may set the seed, and are trusted to load nothing. The plan is empty.
+func (t *Watch) AheadOfSeed(c *custom.Scope, stmts []effects.Statement) (due bool) {
+	if !followsSeed(c) || effects.AnyOf(stmts, effects.Opaque) {
+		return false
+	}
+	t.seeds = true
+	return !t.sown
+}
+
+// followsSeed is false if the session keeps its backend anyway, and may have a seed of its own there.
+func followsSeed(c *custom.Scope) bool {
+	return c.Pin != session.Unnamed && !c.Doubts.Opaque() && c.Flags&effects.Opaque == 0
+}
+
 // Send carries a plan out, once its modules have been sent.
 func (t *Watch) Send(to setbatch.Sender, base *Baseline, p Plan, role exchange.Role) {
 	if p.lists {
@@ -94,13 +110,16 @@ func asText(value float64) []byte { return strconv.AppendFloat(nil, value, 'g', 
 // NoteRun follows a statement's Execute, which may come long after its Bind.
 func (t *Watch) NoteRun(st *effects.Statement, hidden bool) {
 	t.owed = t.owed || hidden && st.Flags&effects.Opaque == 0
+	t.unsampled = t.unsampled || t.seeds && (st.MaySeed() || st.Fetches)
 	t.installs = t.installs || t.lasting && !hidden && st.Validates && st.RunsCode
 }
 
 // Ask sends the questions, if they are owed, and reports whether it has. Nothing of the client's may follow until they are answered.
 func (t *Watch) Ask(c *custom.Scope, role exchange.Role, ending bool) bool {
 	switch {
-	case !t.owed && (!ending || !t.lasting), c.Pin == session.Unnamed, c.Doubts.Opaque():
+	case c.Pin == session.Unnamed, c.Doubts.Opaque():
+	case !t.owed && (!ending || !t.lasting):
+		return ending && t.Sample(c, role)
 	case !t.offered, c.Flags&effects.Opaque != 0, !c.Analyzer.ListsSettings():
 		c.Doubts.LoseTrack()
 	default:
@@ -109,6 +128,18 @@ func (t *Watch) Ask(c *custom.Scope, role exchange.Role, ending bool) bool {
 		return true
 	}
 	return false
+}
+
+// Unsampled reports whether a request must end with Sample, so that a block's seed is known if its backend is lost.
+func (t *Watch) Unsampled() bool { return t.unsampled }
+
+// Sample is Ask for code that can only set the seed.
+func (t *Watch) Sample(c *custom.Scope, role exchange.Role) bool {
+	asks := t.seeds && followsSeed(c)
+	if t.unsampled = false; asks {
+		c.Sender.Ask(sqlSample, role, exchange.SeedSampled, "")
+	}
+	return asks
 }
 
 // SendAtEnd is part of the epilogue.
@@ -171,7 +202,7 @@ func (t *Watch) gotSample(c *custom.Scope, row *wire.Reader) seed.Finding {
 var ErrSpoilt = failure.StateLost(replay.UnknownState, "the seed of random(), which dynamic SQL may have set")
 
 // Idle reports whether it has nothing to ask, and nothing to give back.
-func (t *Watch) Idle() bool { return !t.owed && !t.lasting && t.restore == nil }
+func (t *Watch) Idle() bool { return !t.owed && !t.lasting && !t.seeds && t.restore == nil }
 
 // Owes reports whether the session's seed has yet to be given back.
 func (t *Watch) Owes() bool { return t.restore != nil }

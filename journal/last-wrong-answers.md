@@ -1,0 +1,9 @@
+# Wrong answers that still had a fix to try
+
+**Decision.** Each got a rule that only a transaction with the rare thing in it pays for. [The earlier rules](unseen-state.md#tried-and-not-kept) had been declined for their cost, or were not tried.
+
+## A seed by a computed name
+
+`watch-name` treated the statement as free text, and most of its 1 ms was the listing of `pg_settings` that finds a `LOAD`. A `set_config` loads nothing, so only the seed is compared now.
+The backend gets a seed ahead of the statement. It is sampled at the end of that request, before the commit and in the epilogue, with no further round trip.
+A bound name, as PostgREST sends, is read by the proxy and costs nothing. Nor does a name that begins with a constant, such as `'app.' || key`.
