@@ -7,3 +7,8 @@
 `watch-name` treated the statement as free text, and most of its 1 ms was the listing of `pg_settings` that finds a `LOAD`. A `set_config` loads nothing, so only the seed is compared now.
 The backend gets a seed ahead of the statement. It is sampled at the end of that request, before the commit and in the epilogue, with no further round trip.
 A bound name, as PostgREST sends, is read by the proxy and costs nothing. Nor does a name that begins with a constant, such as `'app.' || key`.
+
+## A seed by C code
+
+The same comparison follows a trigger, operator, cast or stable function of an unknown library. Known extensions have no such trait, so nothing is sent for them.
+A setting that only such code reads is still lost: no SQL lists it, and `pin-c` pinned each session that wrote through an unknown trigger. Case: `c_code_keeps_its_own_setting`.

@@ -5,7 +5,9 @@ import (
 	"strings"
 )
 
-// MaySeed reports whether a statement may set the seed of random() where its analysis cannot tell. A name that is bound is in plain sight.
+// MaySeed reports whether a statement may set the seed of random() where its analysis cannot tell:
+// by trusted C code of an unknown library, or by a setting's name that is computed and not just bound.
 func (st *Statement) MaySeed() bool {
-	return slices.ContainsFunc(st.Makes, func(start string) bool { return strings.HasPrefix("seed", start) })
+	return st.Traits&(RunsStableC|SetsUnnamed) != 0 ||
+		slices.ContainsFunc(st.Makes, func(start string) bool { return strings.HasPrefix("seed", start) })
 }
