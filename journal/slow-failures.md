@@ -81,3 +81,12 @@ That needs the guards of [the witnesses](witnesses.md) again, and a second front
 
 They cannot prove the rest of what a replica read rests on. A silent primary may be alive and serving other proxies. Only it knows whether a reload has made a standby's settings differ from its own, and which DDL has been announced.
 A prototype that went without gave four stale reads, and took 0.3 s off the longest wait of a freeze.
+
+## A request that had yet to be sent
+
+CI's `crash-with-slow-disks` refused one statement after 10.109 s. It had come 1.2 s before the crash, and the refusal came 8.9 s after the crash: 9.5 s less the 0.6 s of two slow `fsync`s, for which it may have been queued.
+So its time on the backend had not been counted. A backend that is lost under a lease gives a deadline from that moment, and the sweep brings it forward once the outage is known. The sweep did that only if the client was *owed a reply to something that had been sent*.
+A request can instead be waiting behind the proxy's own messages, as when its statement is described again after a failover, and behind another session's slow commit.
+
+The rule is now that the client waits whenever it has input that has not been answered. `TestARequestThatHadYetToBeSentIsRefusedInTime` fails without it.
+The record of that drill was not kept, so it is the arithmetic that ties this gap to that statement. Our first guesses were a third request before the prepare and the execute, and a starved proxy; its log shows it running throughout.

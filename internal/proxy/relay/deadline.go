@@ -121,8 +121,8 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 	}
 }
 
-// owesClient reports whether a reply or a replay is outstanding.
-func (w *work) owesClient() bool { return w.frozen.Owed() || w.journal.Verifying() }
+// owesClient reports whether the client waits for a recovery. Nothing of its request need have reached the lost backend.
+func (w *work) owesClient() bool { return !w.clientIdle() || w.journal.Verifying() }
 
 // clientIdle reports whether the client of a replay is waiting for nothing.
 func (w *work) clientIdle() bool {

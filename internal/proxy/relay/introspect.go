@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"encoding/hex"
 	"errors"
 
 	"holdfast/internal/proxy/pool"
@@ -107,7 +106,6 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 }
 
 // inHex is for text in the client's encoding, which JSON cannot hold.
-func inHex[T string | []byte](text T) string { return hex.EncodeToString([]byte(text)) }
 
 // gatherCounters reports whether statements that are about to run have the counters that they read.
 // If not, the session is parked or the request has failed.

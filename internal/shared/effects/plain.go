@@ -121,7 +121,7 @@ func (c *catalog) plainSelect(s sqltext.Scanner, hurried bool) ([]Statement, *ba
 }
 
 func (r *plainReader) advance() {
-	r.before, r.token, r.ahead = r.token, r.ahead, r.Scanner.Code()
+	r.before, r.token, r.ahead = r.token, r.ahead, r.Code()
 }
 
 // read takes the current token, and tells whether the statement is still plain.
