@@ -12,3 +12,9 @@ A bound name, as PostgREST sends, is read by the proxy and costs nothing. Nor do
 
 The same comparison follows a trigger, operator, cast or stable function of an unknown library. Known extensions have no such trait, so nothing is sent for them.
 A setting that only such code reads is still lost: no SQL lists it, and `pin-c` pinned each session that wrote through an unknown trigger. Case: `c_code_keeps_its_own_setting`.
+
+## Code that no catalog has
+
+`refuse-cut` failed migrations. Now the Query is sent whole. Once a session's DDL spells `current_query`, or a function that leads to it, each statement that could meet that object is analysed as if it called the function,
+until the transaction ends or the session's temporary objects are gone. The same holds for later statements of the DDL's own Query. All the rules for a committed trigger then apply, and the migration that had got 0A000 runs.
+The price is that such a migration's Query with a write and a `COMMIT` gets 08007 at a failover. If the new trigger is deferrable, a `COMMIT` among other statements of a later Query is refused, as for a committed one.

@@ -45,6 +45,6 @@ To analyse every such Query as code would cost Sequelize's temporary function a 
 
 **Wrong guess.** That nothing of the proxy's would take the snapshot ahead of `SET TRANSACTION ...; INSERT ...` in a block. That command is now also run by itself first, and the server accepts the same level again.
 
-**Left.** A trigger that is temporary or not yet committed is unknown to the analysis, and [a refusal failed migrations](../unseen-state.md#tried-and-not-kept). A commit that would show a deferred trigger another text is refused.
+**Left.** A trigger that is temporary or not yet committed was unknown to the analysis, and [has its own rule](../last-wrong-answers.md#code-that-no-catalog-has). A commit that would show a deferred trigger another text is refused.
 
 **Tests.** The cases, and `TestATriggerStoresTheTextThatItWouldDirectly` in `test/commit`.

@@ -18,7 +18,7 @@ import (
 // analyze returns what text does, by the catalog that is at hand; enter makes
 // sure that it is current. It returns nil if the session must wait.
 func (s *Session) analyze(text []byte) *effects.Query {
-	w, a, lexing := s.w, s.class.db.Analyzer(), s.told.Lexing
+	w, a, lexing := s.w, s.class.db.Analyzer(), lexingOf(s)
 	w.judgement.LookUp(text)
 	if q := s.quick(text); q != nil {
 		return q

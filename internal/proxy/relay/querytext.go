@@ -23,6 +23,14 @@ var (
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
 
+// lexingOf is how a session's next text is analysed. A Query that has begun in pieces goes on so.
+func lexingOf(s *Session) effects.Lexing {
+	if c := &s.w.Script; s.backend == nil || c.Active() && c.Next() > 0 && c.Total() != 1 {
+		return s.told.Lexing
+	}
+	return s.backend.triggers.Callers().Into(s.told.Lexing)
+}
+
 // checkText refuses statements that cannot go as they are written.
 func (s *Session) checkText(stmts []effects.Statement) flow.Step {
 	switch w := s.w; {

@@ -28,9 +28,10 @@ func (s *Session) searchPath() string { return s.class.logins.Standing(&s.settin
 
 // quick is Quick for the session's next statement, and costs nothing more unless the text is crowded.
 func (s *Session) quick(text []byte) *effects.Query {
-	q := s.class.db.Analyzer().Quick(text, s.told.Lexing)
+	lexing := lexingOf(s)
+	q := s.class.db.Analyzer().Quick(text, lexing)
 	if q != nil && q.Crowded {
-		return s.class.db.Analyzer().Along(s.sight()).Quick(text, s.told.Lexing)
+		return s.class.db.Analyzer().Along(s.sight()).Quick(text, lexing)
 	}
 	return q
 }

@@ -173,7 +173,7 @@ const maxGuessedStatements = 512
 func (a *analysis) statements(s sqltext.Scanner, reads *[]int) []Statement {
 	var statements []Statement
 	var earlier Flags
-	text := s
+	text, callers := s, Callers(s.Variant)
 	a.leads.read(s)
 	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
 		statement, parsed := a.topStatement(s.Over(span), reads, len(statements) > 0)
@@ -183,6 +183,8 @@ func (a *analysis) statements(s sqltext.Scanner, reads *[]int) []Statement {
 		if earlier&Schema != 0 && statement.Kind == Plain {
 			statement.Flags, statement.RunsCode = statement.Flags|notProven&^(runsCode|inlinable), true // the snapshot may not describe what it names
 		}
+		statement.meet(callers)
+		callers |= a.callersAhead(&statement, s.Over(span), s, reads)
 		if len(statements) == 1 {
 			statements = slices.Grow(statements, min(bytes.Count(s.Text[s.Pos:], []byte{';'})+1, maxGuessedStatements))
 		}

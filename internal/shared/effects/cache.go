@@ -37,7 +37,7 @@ const (
 
 // appendKey appends the key of the scanner's text. It fails on a broken text.
 func appendKey(key []byte, s *sqltext.Scanner) ([]byte, bool) {
-	mode := byte(s.Charset) << 2
+	mode := s.Variant<<4 | byte(s.Charset)<<2
 	if s.Backslash {
 		mode++
 	}

@@ -58,9 +58,11 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 		w.within(0, func(inner *walker) { inner.run(w.src) })
 	}
 	whole := w.finish()
+	whole.ShowsText = true
 	for i := range statements {
 		st := &statements[i]
 		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)
+		whole.Traits |= st.Traits & DefersQueryText
 		if whole.Isolation = max(whole.Isolation, st.Isolation); st.steersTransaction() || st.Flags&CopyIn != 0 {
 			whole.Flags |= Unparsed | writes | commits
 		}

@@ -42,10 +42,11 @@ type Dialect struct {
 	Backslash bool
 	Verbatim  bool
 	Charset   Charset
+	Variant   uint8
 }
 
 func (l Lexing) Dialect() Dialect {
-	d := Dialect{Backslash: l.BackslashEscapes, Verbatim: l.Verbatim}
+	d := Dialect{Backslash: l.BackslashEscapes, Verbatim: l.Verbatim, Variant: l.Variant}
 	switch l.Encoding {
 	case "UTF8", "":
 	case "SJIS", "SHIFT_JIS_2004":

@@ -30,8 +30,9 @@ type Triggers struct {
 	asked  []string     // in order, the names that are known to have been made or not
 	asking []string
 
-	attached settingsReach // of its session's statements, by objects that are temporary or not committed
-	reads    []string      // the settings that the text of those objects reads
+	attached settingsReach   // of its session's statements, by objects that are temporary or not committed
+	reads    []string        // the settings that the text of those objects reads
+	callers  effects.Callers // those of them that may call current_query()
 }
 
 func (t *Triggers) fire(s *reuse.User) {
@@ -112,12 +113,24 @@ func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 			k.spelt = effects.SpeltChanges{}
 		}
 		text := c.Source.Running()
-		k.spelt.Add(string(text[:min(len(text), longestSpelt)]))
+		text = text[:min(len(text), longestSpelt)]
+		k.spelt.Add(string(text))
+		c.Triggers.noteCallers(c.Analyzer, st, text)
 	}
 	mayFire := st.Flags&effects.Writes != 0 && (st.MayCommit || st.Flags&effects.Defines != effects.Defines)
 	k.late = k.late || st.Traits&effects.DefersText != 0 || k.madeDeferrable && mayFire
 	k.madeDeferrable = k.madeDeferrable || st.Traits&effects.AttachesDeferred != 0
 }
+
+// noteCallers follows DDL. A trigger may call a function that is no more committed than itself.
+func (t *Triggers) noteCallers(a *effects.Analyzer, st *effects.Statement, text []byte) {
+	if t.callers |= a.CallersIn(st, text); t.callers != 0 && st.Traits&effects.AttachesDeferred != 0 {
+		t.callers |= effects.DeferredCaller
+	}
+}
+
+// Callers returns those of the objects that may call current_query().
+func (t *Triggers) Callers() effects.Callers { return t.callers }
 
 // mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.
 func (c *Scope) mayBeChangedToo(name string) bool {
@@ -155,7 +168,7 @@ func (t *Triggers) MayRead(stmts []effects.Statement) bool {
 }
 
 // Detach follows the end of those objects.
-func (t *Triggers) Detach() { t.attached = noSettings }
+func (t *Triggers) Detach() { t.attached, t.callers = noSettings, 0 }
 
 // Reach is what a statement can do beyond its analysis.
 type Reach struct {
