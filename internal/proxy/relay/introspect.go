@@ -105,8 +105,6 @@ func (s *Session) followIntrospection(stmts []effects.Statement) {
 	}
 }
 
-// inHex is for text in the client's encoding, which JSON cannot hold.
-
 // gatherCounters reports whether statements that are about to run have the counters that they read.
 // If not, the session is parked or the request has failed.
 func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
