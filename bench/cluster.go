@@ -50,7 +50,7 @@ type site struct {
 	cluster     *local.Cluster // nil if the cluster is elsewhere
 	primary     *url.URL
 	standbys    []*url.URL
-	hasApp      bool               // the app mix's tables are loaded
+	mixes       []string           // whose own tables are loaded
 	capacities  map[string]float64 // by mix, once measured
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"slices"
 	"time"
 
 	"holdfast/internal/shared/wait"
@@ -17,7 +18,7 @@ const (
 func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
 
 func (b *bench) comparisons() []comparison {
-	all := append(b.costs(), b.peaks()...)
+	all := slices.Concat(b.costs(), b.orms(), b.peaks())
 	for _, mode := range []string{"simple", "extended", "prepared"} {
 		all = append(all, b.throughput("reads/"+mode, "point reads by 1,000 clients", pointReads(mode, manyClients)))
 	}

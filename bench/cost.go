@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"holdfast/internal/shared/wait"
 	"holdfast/internal/tools/drill"
+	"holdfast/internal/tools/drill/report"
 	"holdfast/internal/tools/drill/traffic"
 )
 
@@ -46,39 +48,52 @@ func (b *bench) costs() (all []comparison) {
 
 func (b *bench) measureApp(ctx context.Context, t *target) ([]float64, error) {
 	cfg := traffic.Defaults()
-	if err := cfg.SetMix("app"); err != nil {
+	if err := b.useMix(ctx, &cfg, "app"); err != nil {
 		return nil, err
-	}
-	if !b.hasApp {
-		if err := cfg.CreateTables(ctx, b.dsn, int(b.rows/4), b.rowBytes); err != nil {
-			return nil, err
-		}
-		b.hasApp = true
 	}
 	// Its hundreds of statements take longer to prepare.
 	cfg.DSNs, cfg.Sessions, cfg.Rate, cfg.Warmup = []string{t.dsn("disable")}, 3*b.clients, 0, 3*b.warmup
+	r, row, err := metered(ctx, t, drill.Load{Traffic: cfg, Duration: b.window})
+	if err == nil && len(r.Errors) > 0 {
+		return nil, fmt.Errorf("clients got errors: %v", r.Errors)
+	}
+	return row, err
+}
+
+// useMix sets a mix that has tables of its own, and loads them the first time.
+func (b *bench) useMix(ctx context.Context, cfg *traffic.Config, mix string) error {
+	if err := cfg.SetMix(mix); err != nil || slices.Contains(b.mixes, mix) {
+		return err
+	}
+	if err := cfg.CreateTables(ctx, b.dsn, int(b.rows/4), b.rowBytes); err != nil {
+		return err
+	}
+	b.mixes = append(b.mixes, mix)
+	return nil
+}
+
+// metered plays the traffic, and also returns its row of costs.
+func metered(ctx context.Context, t *target, l drill.Load) (*report.Report, []float64, error) {
 	var before, after usage
-	metered := make(chan error, 1)
-	r, err := play(ctx, drill.Load{Traffic: cfg, Duration: b.window, StartAt: func(context.Context) (time.Time, error) {
+	measured := make(chan error, 1)
+	l.StartAt = func(context.Context) (time.Time, error) {
 		go func() {
 			var errBefore, errAfter error
-			wait.Sleep(ctx, startNotice+cfg.Warmup)
-			end := time.Now().Add(b.window)
+			wait.Sleep(ctx, startNotice+l.Traffic.Warmup)
+			end := time.Now().Add(l.Duration)
 			before, errBefore = t.usage()
 			wait.Sleep(ctx, time.Until(end))
 			after, errAfter = t.usage()
-			metered <- errors.Join(errBefore, errAfter)
+			measured <- errors.Join(errBefore, errAfter)
 		}()
 		return time.Now().Add(startNotice), nil
-	}})
+	}
+	r, err := play(ctx, l)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := <-metered; err != nil {
-		return nil, err
+	if err := <-measured; err != nil {
+		return nil, nil, err
 	}
-	if len(r.Errors) > 0 {
-		return nil, fmt.Errorf("clients got errors: %v", r.Errors)
-	}
-	return costRow(r.TPS, after.cpu.since(before.cpu), b.window, float64(r.P99)), nil
+	return r, costRow(r.TPS, after.cpu.since(before.cpu), l.Duration, float64(r.P99)), nil
 }

@@ -28,6 +28,7 @@ import (
 type options struct {
 	holdfast, pgbouncer, patroni, pgBin string
 	before                              string
+	without                             []string
 	proxyTOML, profiles                 string
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
@@ -71,13 +72,17 @@ func main() {
 	flag.DurationVar(&o.p99Limit, "p99", 50*time.Millisecond, "limit on the p99 in the capacity comparisons")
 	flag.IntVar(&o.replicas, "replicas", 2, "standbys of a local cluster")
 	flag.IntVar(&o.rowBytes, "row-bytes", 40, "padding in each row of the drill's table")
-	flag.IntVar(&o.clients, "clients", 64, "clients in the cost comparisons, and a third of the app mix's")
+	flag.IntVar(&o.clients, "clients", 64, "clients in the cost and orm comparisons, and a third of the app mix's")
 	flag.IntVar(&o.hostCores, "host-cores", 0, "cores that each node of a local cluster has to itself (default: they share the clients')")
 	flag.BoolVar(&o.fleet, "fleet", false, "compare fleets of 12 poolers, in place of one pooler")
 	flag.IntVar(&o.sessions, "sessions", 40_000, "sessions of the fleet")
 	flag.Float64Var(&o.fleetRate, "rate", 60_000, "transactions a second offered to the fleet")
 	flag.IntVar(&o.peakSessions, "peak-sessions", 2000, "sessions in the peak comparisons")
 	flag.Float64Var(&o.capacityGiven, "capacity", 0, "`rate` that the peak comparisons take for the capacity (default: measure each build's)")
+	flag.Func("without", "comma-separated `list` of the frameworks and habits that the orm mix leaves out", func(text string) error {
+		o.without = strings.Split(text, ",")
+		return nil
+	})
 	list := flag.Bool("list", false, "list the comparisons")
 	flag.Parse()
 

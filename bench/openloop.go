@@ -73,6 +73,10 @@ func (b *bench) highestRate(play player) ([]float64, error) {
 	return highestRateWithin(b.p99Limit, play)
 }
 
+func meets(r *report.Report, limit time.Duration) bool {
+	return float64(r.P99) <= millis(limit) && len(r.Errors) == 0
+}
+
 func highestRateWithin(limit time.Duration, play player) ([]float64, error) {
 	const steps = 4
 	closed, err := play(0)
@@ -89,7 +93,7 @@ func highestRateWithin(limit time.Duration, play player) ([]float64, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case float64(r.P99) <= millis(limit) && len(r.Errors) == 0:
+		case meets(r, limit):
 			best, low = r, rate
 		default:
 			high = rate

@@ -35,7 +35,8 @@ each promise. It exits with status 1 if one was broken.
   drill                    start a cluster of its own, and break it as --faults says
   drill faults             list the faults
   drill init --dsn URL     replace the tables drill_trucks, drill_loads and drill_pings,
-                           or with --mix app the schemas drill_shared and drill_tenant_*
+                           or with --mix app the schemas drill_shared and drill_tenant_*,
+                           or with --mix orm the schemas drill_orm and drill_orm_*
   drill load --dsn URL...  run the traffic against any servers or poolers; the faults are yours
   drill merge REPORT...    join the --json reports of shards that ran together
   drill check RECORD       judge a --record file again`,
@@ -62,7 +63,7 @@ func newDrillCommand(flags *flag.FlagSet) *drillCommand {
 		c.writes = &share
 		return err
 	})
-	flags.IntVar(&c.local.Trucks, "trucks", 10_000, "rows in drill_trucks, or in all of the app mix's main tables")
+	flags.IntVar(&c.local.Trucks, "trucks", 10_000, "rows in drill_trucks, or in all main tables of the app or orm mix")
 	flags.IntVar(&c.local.RowBytes, "row-bytes", 40, "padding in each of them, or in each of their three lines")
 	declareDrillCluster(flags, &c.local.Cluster)
 	flags.IntVar(&c.local.Cluster.Proxies, "proxies", 3, "proxies in the drill's own cluster")
@@ -110,7 +111,12 @@ func declareTraffic(flags *flag.FlagSet, cfg *traffic.Config) {
 	flags.IntVar(&cfg.Sessions, "sessions", cfg.Sessions, "client connections")
 	flags.Float64Var(&cfg.Rate, "rate", cfg.Rate, "operations a second, sent on schedule whatever the replies do; 0 sends as fast as replies come")
 	flags.Func("mix", "`name` of the workload: mixed (15% writes; the default), writes (all single statements), reads, busy (50% writes), "+
-		"tides (turns asynchronous commits on and off), or app (hundreds of statements, in several schemas, zones and roles; needs PostgreSQL)", cfg.SetMix)
+		"tides (turns asynchronous commits on and off), app (hundreds of statements, in several schemas, zones and roles), "+
+		"or orm (web requests as six frameworks send them); the last two need PostgreSQL", cfg.SetMix)
+	flags.Func("without", "comma-separated `list` of what the orm mix leaves out, from "+strings.Join(traffic.ORMParts(), ", "), func(text string) error {
+		cfg.Without = strings.Split(text, ",")
+		return nil
+	})
 	flags.Float64Var(&cfg.Slow, "slow", cfg.Slow, "share of reads that are slow, and left out of the waits")
 	flags.BoolVar(&cfg.Varied, "varied", cfg.Varied, "also write through COPY, pipelines, strings of statements, functions and DO; needs PostgreSQL")
 	flags.DurationVar(&cfg.Think, "think", cfg.Think, "pause between the statements of a transaction")

@@ -61,8 +61,8 @@ func (d *Local) Run(ctx context.Context) (*history.Record, error) {
 	if len(d.Faults) > 0 && d.Cluster.Replicas < 2 || d.Cluster.Proxies < 1 {
 		return nil, errors.New("the drill needs a proxy, and two replicas or more to survive a fault")
 	}
-	if d.Traffic.App && d.Cluster.Engine != "postgres" {
-		return nil, errors.New("the app mix uses schemas, roles and triggers, which the built-in database lacks; add --engine postgres")
+	if (d.Traffic.App || d.Traffic.ORM) && d.Cluster.Engine != "postgres" {
+		return nil, errors.New("this mix uses schemas, views and triggers, which the built-in database lacks; add --engine postgres")
 	}
 	if d.Production {
 		if err := d.prepareProduction(); err != nil {

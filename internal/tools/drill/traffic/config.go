@@ -26,12 +26,14 @@ type Config struct {
 	HalfTLS bool     // half of the sessions require TLS, and the others refuse it
 
 	Sessions int
-	Rate     float64 // operations a second; zero sends each as soon as the last is answered
-	Writes   float64 // the share of operations that write
-	Explicit float64 // the share of writes that are explicit transactions
-	Slow     float64 // the share of reads that add up a hundred thousand trucks
-	Tides    bool    // floods of single writes alternate with ebbs; see tides.go
-	App      bool    // an application with many statements, schemas and roles; see app.go
+	Rate     float64  // operations a second; zero sends each as soon as the last is answered
+	Writes   float64  // the share of operations that write
+	Explicit float64  // the share of writes that are explicit transactions
+	Slow     float64  // the share of reads that add up a hundred thousand trucks
+	Tides    bool     // floods of single writes alternate with ebbs; see tides.go
+	App      bool     // an application with many statements, schemas and roles; see app.go
+	ORM      bool     // web requests as six frameworks send them; see orm.go
+	Without  []string // frameworks and habits that the orm mix leaves out
 	// Varied sends autocommit inserts and peeks in many forms, some beyond the built-in engine.
 	Varied bool
 	// Hazards each add a few sessions; see hazards.go.
@@ -63,9 +65,9 @@ func Defaults() Config {
 
 // SetMix sets the shares of writes and transactions to those of a named workload.
 func (c *Config) SetMix(name string) error {
-	c.Tides, c.App = name == "tides", name == "app"
+	c.Tides, c.App, c.ORM = name == "tides", name == "app", name == "orm"
 	switch name {
-	case "mixed", "app":
+	case "mixed", "app", "orm":
 		c.Writes, c.Explicit = 0.15, 0.5
 	case "writes":
 		c.Writes, c.Explicit = 1, 0
@@ -76,7 +78,7 @@ func (c *Config) SetMix(name string) error {
 	case "tides":
 		c.Writes, c.Explicit = 1, 0.005
 	default:
-		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads, busy, tides or app", name)
+		return fmt.Errorf("unknown mix %q; choose mixed, writes, reads, busy, tides, app or orm", name)
 	}
 	return nil
 }
@@ -101,8 +103,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("there is no shard %d of %d; shards count from 0", c.Shard, c.Shards)
 	case c.Patience <= 0:
 		return errors.New("the patience must be positive")
-	case c.App && (c.Varied || c.Slow > 0 || len(c.Hazards) > 0):
-		return errors.New("the app mix has statements of its own, so it takes no varied writes, slow reads or hazards")
+	case (c.App || c.ORM) && (c.Varied || c.Slow > 0 || len(c.Hazards) > 0):
+		return errors.New("this mix has statements of its own, so it takes no varied writes, slow reads or hazards")
 	case c.App && !c.checksState():
 		return errors.New("the app mix's statements read a setting, so its sessions must have one and read it")
 	case len(c.Drivers) == 0:
@@ -113,10 +115,11 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("unknown driver %q; choose from %s", name, strings.Join(DriverNames(), ", "))
 		}
 	}
-	return nil
+	return c.validateORM()
 }
 
-func (c *Config) checksState() bool { return c.ReadSettings && c.Settings > 0 }
+// checksState reports whether sessions have settings of their own, and read them back. The orm mix's have only their frameworks'.
+func (c *Config) checksState() bool { return c.ReadSettings && c.Settings > 0 && !c.ORM }
 
 // dsn is an address as one session uses it.
 func (c *Config) dsn(session, address int) string {

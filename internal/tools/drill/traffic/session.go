@@ -33,6 +33,7 @@ type session struct {
 	address int
 	state   state
 	persona *persona // in the app mix
+	worker  *worker  // in the orm mix
 	random  *rand.Rand
 	zipf    *rand.Zipf
 	wake    chan struct{}
@@ -69,6 +70,9 @@ func newSession(t *Traffic, index int) *session {
 	if cfg.App {
 		s.persona = newPersona(random)
 	}
+	if cfg.ORM {
+		s.driver, s.worker = "pgx-simple", s.newWorker()
+	}
 	return s
 }
 
@@ -79,13 +83,10 @@ func (s *session) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if cfg.Settings > 0 {
-		err = c.exec(s.state.join(s.state.set, "; "))
-	}
-	if err == nil && cfg.App {
-		err = s.settleIn(c)
-	} else if err == nil {
-		err = c.prepare(s.state.lookupSQL, s.traffic.writeStatements(s.state.pingSQL))
+	if cfg.ORM {
+		c, err = s.worker.join(cfg, c)
+	} else {
+		err = s.setUp(c)
 	}
 	if err != nil {
 		c.close()
@@ -94,6 +95,18 @@ func (s *session) connect(ctx context.Context) error {
 	s.conn, s.socket = c, socket
 	s.logins++
 	return nil
+}
+
+func (s *session) setUp(c conn) error {
+	if s.traffic.cfg.Settings > 0 {
+		if err := c.exec(s.state.join(s.state.set, "; ")); err != nil {
+			return err
+		}
+	}
+	if s.traffic.cfg.App {
+		return s.settleIn(c)
+	}
+	return c.prepare(s.state.lookupSQL, s.traffic.writeStatements(s.state.pingSQL))
 }
 
 // reconnect tries each address in turn until one works or the run is over.
@@ -131,6 +144,8 @@ func (s *session) run(ctx context.Context) {
 		send := s.send
 		if t.cfg.App {
 			send = s.sendInApp
+		} else if t.cfg.ORM {
+			send = s.sendInORM
 		}
 		if s.conn == nil || t.abandoned(ctx) {
 			send = nil
@@ -143,6 +158,9 @@ func (s *session) run(ctx context.Context) {
 func (s *session) pick() (history.Kind, int32) {
 	if s.traffic.cfg.App {
 		return s.pickInApp()
+	}
+	if s.traffic.cfg.ORM {
+		return s.pickInORM()
 	}
 	if s.peeks() {
 		return s.pickPeek()

@@ -42,6 +42,9 @@ func (c *Config) CreateTables(ctx context.Context, dsn string, trucks, noteBytes
 	if c.App {
 		return createAppTables(ctx, dsn, trucks, noteBytes)
 	}
+	if c.ORM {
+		return c.createORMTables(ctx, dsn, trucks, noteBytes)
+	}
 	return CreateTables(ctx, dsn, trucks, noteBytes)
 }
 
@@ -115,6 +118,9 @@ func (t *Traffic) readTrucks(ctx context.Context, db *pgx.Conn) (map[int32]histo
 func (t *Traffic) countTrucks(ctx context.Context, db *pgx.Conn) (int, error) {
 	if t.cfg.App {
 		return t.readAppSetup(ctx, db)
+	}
+	if t.cfg.ORM {
+		return countOrders(ctx, db)
 	}
 	var last int
 	if err := db.QueryRow(ctx, "SELECT max(id) FROM drill_trucks").Scan(&last); err != nil {

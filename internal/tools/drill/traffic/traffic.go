@@ -23,6 +23,7 @@ type Traffic struct {
 	cfg      Config
 	trucks   int // that this shard owns
 	app      application
+	shop     shopfront
 	tables   tables
 	before   map[int32]history.Truck
 	sessions []*session
@@ -60,6 +61,8 @@ func Open(ctx context.Context, cfg Config) (*Traffic, error) {
 	}
 	if t.tables = freightTables; cfg.App {
 		t.tables = appTables()
+	} else if cfg.ORM {
+		t.tables = ormTables()
 	}
 	t.lastID.Store(t.firstID)
 	t.lastMoved.Store(int32(cfg.Shard))
@@ -157,7 +160,7 @@ func (t *Traffic) Finish(ctx context.Context) *history.Record {
 	_ = inspections.Wait() // their failures are in the record
 
 	record := &history.Record{
-		Start: t.start, Warmup: t.cfg.Warmup, Length: t.length(), Sessions: len(t.sessions), Hazards: t.cfg.Hazards, ChecksState: t.cfg.checksState(),
+		Start: t.start, Warmup: t.cfg.Warmup, Length: t.length(), Sessions: len(t.sessions), Hazards: t.cfg.Hazards, ChecksState: t.cfg.checksState() || t.cfg.ORM,
 		Ops: make([]history.Op, 0, t.lastID.Load()-t.firstID), Failures: t.failures, WrongState: t.wrongState, Before: t.before, Served: t.served,
 	}
 	for _, s := range t.sessions {
