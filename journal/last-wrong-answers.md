@@ -18,3 +18,12 @@ A setting that only such code reads is still lost: no SQL lists it, and `pin-c` 
 `refuse-cut` failed migrations. Now the Query is sent whole. Once a session's DDL spells `current_query`, or a function that leads to it, each statement that could meet that object is analysed as if it called the function,
 until the transaction ends or the session's temporary objects are gone. The same holds for later statements of the DDL's own Query. All the rules for a committed trigger then apply, and the migration that had got 0A000 runs.
 The price is that such a migration's Query with a write and a `COMMIT` gets 08007 at a failover. If the new trigger is deferrable, a `COMMIT` among other statements of a later Query is refused, as for a committed one.
+
+## `EXECUTE` among other statements
+
+It had been argued that such a Query would count as unknown code, and pin its session. It does not if the texts of the prepared statements are analysed with it, as one piece of code in which `EXECUTE` adds nothing.
+That is done only if one of them may call `current_query()`. The backend is given each statement first. A Query that also has `PREPARE` or `DEALLOCATE` does count as unknown code.
+In a failed block the backend can be given nothing, so `ROLLBACK; EXECUTE ...` gets 0A000 there.
+A statement that is no longer valid fails the Query before any of it has run.
+
+**Wrong guesses.** That the backend could be given them in the Query's own transaction: `BEGIN ISOLATION LEVEL ...` then got 25001. And that a `Sync` between would do: the case hung. They now go in a block of their own.

@@ -30,14 +30,14 @@ Cases: `audit_trigger_stores_a_stand_in`; fixed: `audited_insert_loses_currval`,
 | A Query that would have been cut | It is analysed as one statement, like the body of a `DO`, and so follows the rules for code | `PREPARE`, `DEALLOCATE` or `LISTEN` in it pins the session |
 | The same with transaction control, `LOCK` or `COPY FROM STDIN` | It also counts as text that the grammar refused, but pins nothing | The fleet holds replies. Its transaction gets 08007 at a failover |
 | `lastval` or `currval` | The backend's own if it has that value, whatever others it lacks. Otherwise a stand-in. A Query that asks for a value which it has not drawn is cut as any other | The stored text has the stand-in, or is a piece |
-| `pg_backend_pid()`, or a view that the proxy answers for; `EXECUTE` among other statements | Stand-ins, and cuts | The same |
+| `pg_backend_pid()`, or a view that the proxy answers for | Stand-ins, and cuts | The same |
 | A `COMMIT` to which triggers are left | The client's own spelling | None |
 
 A single statement, a block of them, and a Query that needs no cut keep their marker and their replay.
 
 **Refusing those was built, and withdrawn.** `INSERT` of a parent and then of an audited child with `currval` got 55000 whenever the pool was busy, and the others got 0A000 every time. All had worked in ea48181.
 To give the backend the value ahead needs `setval`, which changes the sequence. The backend that has it may be in another session's block for good, which may have cleared it.
-A Query with `EXECUTE` could go whole, but the analysis does not know the session's statements, so it would count as unknown code and pin the session.
+A Query with `EXECUTE` [now goes whole](../last-wrong-answers.md#execute-among-other-statements).
 
 **Options that lost.** None was built. A namesake of the function cannot come ahead of `pg_catalog` in a trigger with a search path of its own.
 To refuse each `BEGIN; INSERT ...; COMMIT` on an audited table would fail it every time, and to treat it as unparsed text would pin its session for life.

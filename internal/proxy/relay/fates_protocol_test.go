@@ -26,7 +26,7 @@ var protocolFates = []fated{
 	{summedUp, "work: out; Flight: asked", "owed reply"},
 	{summedUp, "work: params; txn: initial", "standing parameters"},
 	{summedUp, "Place: pos; Begin: Statement Effects; Script: active stopped msg next total; Unanswered: pos status block savepoint offered; ending: closedBy atCommit", "start live"},
-	{derived, "Script: malformed query analyzer spans sets counted characters", "the Query is read again"},
+	{derived, "Script: malformed query analyzer spans executed sets counted characters", "the Query is read again"},
 	{summedUp, "Set: named; Portal: Statement Query Bind done Local fetched sent Replayed Delegated Values Plan; txn: basis", "restarts"},
 	{safelyLost, "Loss: onlyRead; Client: amended", "they only spare a client the error of a lost transaction"},
 	{summedUp, "attempt: started snapshot", "acted unmarked sentWhole drawn ran computed"},

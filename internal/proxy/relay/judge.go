@@ -17,13 +17,15 @@ import (
 
 // analyze returns what text does, by the catalog that is at hand; enter makes
 // sure that it is current. It returns nil if the session must wait.
-func (s *Session) analyze(text []byte) *effects.Query {
-	w, a, lexing := s.w, s.class.db.Analyzer(), lexingOf(s)
+func (s *Session) analyze(text []byte) *effects.Query { return analyzeAs(s, text, lexingOf(s)) }
+
+func analyzeAs(s *Session, text []byte, lexing effects.Lexing) *effects.Query {
+	w, a := s.w, s.class.db.Analyzer()
 	w.judgement.LookUp(text)
-	if q := s.quick(text); q != nil {
+	if q := quickAs(s, text, lexing); q != nil {
 		return q
 	}
-	if done := &w.analyzed; done.analyzer == a && bytes.Equal(done.text, text) && !s.steeredFrom(done.query) {
+	if done := &w.analyzed; done.analyzer == a && done.lexing == lexing && bytes.Equal(done.text, text) && !s.steeredFrom(done.query) {
 		return done.query
 	}
 	waiting := s.park(flow.ForParser)
@@ -36,7 +38,7 @@ func (s *Session) analyze(text []byte) *effects.Query {
 		case q == nil:
 			s.endAfterPanic(s.backend)
 		default:
-			w.analyzed = analysis{a, text, q}
+			w.analyzed = analysis{a, text, lexing, q}
 			waiting.wake()
 		}
 	})
@@ -47,6 +49,7 @@ func (s *Session) analyze(text []byte) *effects.Query {
 type analysis struct {
 	analyzer *effects.Analyzer
 	text     []byte
+	lexing   effects.Lexing
 	query    *effects.Query
 }
 

@@ -14,11 +14,11 @@ import (
 )
 
 // A message whose code may call current_query() is sent as its client wrote it, unless it needs a stand-in to work. The analysis leaves
-// such a Query nothing at which it would have to be cut, but for the EXECUTE of a statement that calls it.
+// such a Query nothing at which it would have to be cut. For EXECUTE, see executed.go.
 
 var (
 	errTextNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may call current_query() cannot be run whole"),
-		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN.", "Send one statement at a time.")
+		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN, or run EXECUTE after one that has failed.", "Send one statement at a time.")
 	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )

@@ -27,7 +27,7 @@ func (s *Session) runScript() {
 		s.endScript()
 	case c.Malformed() != nil:
 		s.refuse(c.Malformed())
-	case c.Next() == 0 && !s.joinsPipeline():
+	case c.Next() == 0 && (!s.joinsPipeline() || !joinsExecuted(s)):
 	case len(c.Query().Statements) == 0 && c.Next() == 0:
 		if s.caughtUp() {
 			c.RunTo(1)
@@ -101,7 +101,7 @@ func (s *Session) runPiece() {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.choosesIsolationAhead(&stmts[0]) || !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.Query(), stmts, nil) || !s.supply(stmts) {
+	if !s.choosesIsolationAhead(&stmts[0]) || !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.Query(), stmts, nil) || !s.supply(stmts) || !supplyExecuted(s) {
 		return
 	}
 	plan, ok := s.planPiece(stmts)

@@ -27,8 +27,9 @@ func (s *Session) sight() string {
 func (s *Session) searchPath() string { return s.class.logins.Standing(&s.settings, "search_path") }
 
 // quick is Quick for the session's next statement, and costs nothing more unless the text is crowded.
-func (s *Session) quick(text []byte) *effects.Query {
-	lexing := lexingOf(s)
+func (s *Session) quick(text []byte) *effects.Query { return quickAs(s, text, lexingOf(s)) }
+
+func quickAs(s *Session, text []byte, lexing effects.Lexing) *effects.Query {
 	q := s.class.db.Analyzer().Quick(text, lexing)
 	if q != nil && q.Crowded {
 		return s.class.db.Analyzer().Along(s.sight()).Quick(text, lexing)

@@ -125,6 +125,9 @@ func (w *walker) expression(node any) {
 	case *pg.SetToDefault:
 		w.usesDefault = true
 	case *pg.ExecuteStmt:
+		if w.joinsExecuted && w.nesting == 1 {
+			break
+		}
 		w.named(Execute, n.Name)
 		if w.top == nil {
 			w.Flags |= Unknown

@@ -53,6 +53,7 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 		return statements
 	}
 	w := walker{analysis: a, top: &Statement{}}
+	a.joinsExecuted = Callers(s.Variant)&ExecutedCaller != 0
 	for span, ok := s.Statement(); ok; span, ok = s.Statement() {
 		w.src = newSource(s.Over(span), a.catalog, reads)
 		w.within(0, func(inner *walker) { inner.run(w.src) })

@@ -17,6 +17,8 @@ const (
 	AttachedCaller Callers = 1 << iota
 	// DeferredCaller means that it may be a deferrable trigger.
 	DeferredCaller
+	// ExecutedCaller is a prepared statement. The text ends with all those that it executes, so EXECUTE adds nothing.
+	ExecutedCaller
 )
 
 // Into adds them to how a text is analysed.

@@ -60,6 +60,7 @@ type analysis struct {
 	reached        reached
 
 	withoutWrappers bool // a wrapper is itself being examined
+	joinsExecuted   bool // see ExecutedCaller
 	hurried         bool // it is for Quick
 	gaveUp          bool // and met something slow
 

@@ -1,14 +1,14 @@
 """What is stored is what a direct connection stores (W1).
 
-Steps: an audit trigger stores current_query(). One INSERT asks for a currval whose backend another session has taken, one has pg_backend_pid(), and one is an EXECUTE within a Query.
+Steps: an audit trigger stores current_query(). One INSERT asks for a currval whose backend another session has taken, and one has pg_backend_pid().
 Expected: the audit has each text.
-Today: the rows are right, but the audit has the proxy's stand-ins for those calls, and only the EXECUTE of the Query.
+Today: the rows are right, but the audit has the proxy's stand-ins for those calls.
 Cause: no SQL gives a backend a currval or a PID. See journal/bugs/audit-trigger-stores-another-query.md.
 """
 
 from lib import begin_write, case
 
-SENT = ["INSERT INTO child VALUES (currval('parent_id_seq'))", "INSERT INTO child VALUES (pg_backend_pid())", "BEGIN; EXECUTE p; COMMIT"]
+SENT = ["INSERT INTO child VALUES (currval('parent_id_seq'))", "INSERT INTO child VALUES (pg_backend_pid())"]
 
 
 def steps(db):
@@ -16,7 +16,6 @@ def steps(db):
              "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (current_query()); RETURN NEW; END'",
              "CREATE TRIGGER audit AFTER INSERT ON child FOR EACH ROW EXECUTE FUNCTION audit()")
     session = db.connect()
-    session.execute("PREPARE p AS INSERT INTO child VALUES (1)")
     session.execute("INSERT INTO parent DEFAULT VALUES")
     for _ in range(3):
         begin_write(db.connect())

@@ -23,6 +23,7 @@ type Script struct {
 	spans     []effects.Span // only once a piece needs them
 	next      int
 	total     int       // the number of statements in the split that next is an index into
+	executed  []string  // the prepared statements that it runs, if it goes whole for their sake
 	sets      *Division // if the proxy does some of its SETs, and a backend the rest
 
 	counted, characters int // see charactersBefore
@@ -121,7 +122,7 @@ func (c *Script) Analyzed(by *effects.Analyzer, q *effects.Query) bool {
 	if c.query = q; q == nil {
 		return false
 	}
-	c.analyzer = by
+	c.analyzer, c.executed = by, nil
 	switch total := len(q.Statements); {
 	case c.next == 0:
 		c.total, c.sets = total, nil
@@ -133,6 +134,14 @@ func (c *Script) Analyzed(by *effects.Analyzer, q *effects.Query) bool {
 	}
 	return true
 }
+
+// Join has a Query that is yet to begin go whole. whole is its analysis together with the prepared statements that it executes.
+func (c *Script) Join(whole *effects.Query, executed []string) {
+	c.query, c.total, c.executed = whole, 1, executed
+}
+
+// Executed names those, if it has been joined.
+func (c *Script) Executed() []string { return c.executed }
 
 // LooksUp reports whether it may be a driver's own question, to the catalog or about a large object.
 // That has to fail, but the application may not hear of it. A wrong yes only keeps the status at "in a block".
