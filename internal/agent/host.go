@@ -147,7 +147,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 			Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Role: report.Role, Detail: cmp.Or(report.Problem, report.Warning),
 			Duties: control.DutiesOf(m.Placement), NoVote: !s.Record.Votes(m.Name),
 		}
-		if report.Promotable || report.Obstacle != "" { // an older agent says neither
+		if report.Promotable || report.Obstacle != "" { // a primary says neither, nor does a node that is silent
 			node.Promotable, node.Obstacle = &report.Promotable, report.Obstacle
 		}
 		status.Nodes = append(status.Nodes, node)

@@ -99,7 +99,7 @@ func (a *arrivals) take(o keeper.Offer) {
 	}
 	if err != nil {
 		if !errors.Is(err, net.ErrClosed) { // its client has left
-			a.logLoss("", err)
+			a.logLoss(err)
 		}
 		_ = syscall.Close(o.Socket)
 		p.keeper.Drop(o.Cookie)
@@ -111,7 +111,7 @@ func (a *arrivals) take(o keeper.Offer) {
 	if len(conn.Progress) > 0 {
 		in, farewell, err = relay.Inherit(conn.Progress, saved, a.restorer, func(cell uint32) (relay.Login, error) { return a.login(o.Arena, cell) })
 		if !errors.As(err, &fatal) {
-			a.logLoss("", err)
+			a.logLoss(err)
 		}
 	}
 	a.room <- struct{}{}
@@ -127,7 +127,7 @@ func (a *arrivals) take(o keeper.Offer) {
 			err = p.loop.Dismiss(conn, farewell)
 		}
 		if err != nil {
-			a.logLoss("", err)
+			a.logLoss(err)
 			p.keeper.Drop(o.Cookie)
 		}
 		p.arriving.Add(-1)
@@ -148,8 +148,8 @@ func (a *arrivals) resume(from *netloop.Inherited, in *relay.Inherited) error {
 	}, func() { conn.CatchUp(from) })
 }
 
-func (a *arrivals) logLoss(address string, err error) {
+func (a *arrivals) logLoss(err error) {
 	if err != nil {
-		a.p.log.Error("cannot take over a session", "address", address, "error", err)
+		a.p.log.Error("cannot take over a session", "error", err)
 	}
 }

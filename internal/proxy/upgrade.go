@@ -77,7 +77,7 @@ func (p *Proxy) takeOver() error {
 	p.receiving.Store(true)
 	go func() {
 		defer p.receiving.Store(false)
-		p.arrivals.receiveParcels()
+		p.process.AwaitPredecessor()
 	}()
 	return nil
 }

@@ -132,7 +132,7 @@ func (w world) Expose(e control.Exposure, granted func()) func(over bool) {
 
 func (w world) Permit(done func()) {
 	w.call(callTimeout, func(ctx context.Context) func() {
-		_ = w.agents.Permit(ctx) // an older agent needs none, and otherwise the server refuses the statement
+		_ = w.agents.Permit(ctx) // or else the server refuses the statement
 		return done
 	})
 }

@@ -17,16 +17,14 @@ import (
 )
 
 // Format is the version of all that passes over a Channel, and of the checkpoints. A release must take
-// over from every earlier format, and refuses a later one. Raise it for any change
+// over from every earlier format since 2, and refuses a later one. Raise it for any change
 // that an older release would misread or must not ignore.
-//
-// A proxy of format 1 has no keeper. Its successor starts one, and gets the sessions over the Channel.
 const Format = 2
 
 const (
 	channelFD = 3
-	// The first process of a proxy of format 1 stays for its supervisor, and reads from the other end of
-	// the baton how its successors have ended. It leads every offer, after the tether.
+	// A proxy that has been upgraded ever since format 1 still has its first process, which stays for the supervisor.
+	// That reads from the other end of the baton how its successors have ended.
 	baton = "baton"
 )
 
@@ -80,9 +78,6 @@ func (p *Process) takeOffer(text string) error {
 	}
 	var o offer
 	files, err := p.Predecessor.Receive(&o)
-	if format == 1 {
-		o.Listeners = append([]string{keeper.Tether, baton}, o.Listeners...)
-	}
 	if err == nil && len(files) != len(o.Listeners) {
 		err = errors.New("some files did not arrive")
 	}
@@ -119,6 +114,12 @@ func (p *Process) Ready(version string) error {
 		return fmt.Errorf("the running process has called the upgrade off: %w", err)
 	}
 	return nil
+}
+
+// AwaitPredecessor follows Ready, and returns once that process has passed on its last session, or has ended.
+func (p *Process) AwaitPredecessor() {
+	defer p.Predecessor.Close()
+	_, _ = p.Predecessor.Receive(&consent{}) // nothing more is sent
 }
 
 // Finish is for a worker that has served, and is ending because it was asked to.

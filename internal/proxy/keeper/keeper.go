@@ -152,18 +152,16 @@ func (k *keeper) begin() (err error) {
 		}
 		return nil
 	}
-	format, succeeds := os.LookupEnv(HandoverVariable)
-	if !succeeds && k.relieve() {
+	if format, succeeds := os.LookupEnv(HandoverVariable); succeeds { // any later one starts a worker
+		return fmt.Errorf("the running process hands over in format %s and has no keeper, so this release cannot take over; restart it instead", format)
+	}
+	if k.relieve() {
 		return nil
 	}
 	if k.door[0], k.door[1], err = socketPair(); err != nil {
 		return err
 	}
-	if !succeeds {
-		return k.startAfresh(-1)
-	}
-	defer closeAll(firstFile - 1) // a proxy from before the keeper has started this process, and talks to the worker
-	return k.startAfresh(firstFile-1, HandoverVariable+"="+format)
+	return k.startAfresh(-1)
 }
 
 // startAfresh runs a worker of this release, which reads the configuration.

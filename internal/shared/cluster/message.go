@@ -79,7 +79,7 @@ type Report struct {
 	Following  uint64 // the epoch whose primary the server was told to follow
 	Run        uint64 // differs whenever the server's log may have changed under it
 	Trusted    bool
-	Ballot     *Ballot `json:",omitempty"` // what its vote would be; an earlier release does not say
+	Ballot     *Ballot `json:",omitempty"` // what its vote would be
 	Diverged   bool    // it keeps a log that is off the primary's history
 	Rebuilding bool
 	Slots      Slots `json:",omitzero"`

@@ -79,16 +79,10 @@ func (n *Node) couldElect(own Standing, votes func(standby string) bool) bool {
 
 // ballot is as it would count for a winner that has the primary's log.
 func (r Report) ballot() Ballot {
-	switch {
-	case strings.HasPrefix(r.Obstacle, CannotDetach):
-	case r.Ballot != nil:
-		return r.Ballot.against(r.Ballot.Bound)
-	case r.Trusted:
-		return Ballot{Standing: Trusted}
-	case r.Following != 0:
-		return Ballot{Standing: Restarted}
+	if r.Ballot == nil || strings.HasPrefix(r.Obstacle, CannotDetach) {
+		return Ballot{}
 	}
-	return Ballot{}
+	return r.Ballot.against(r.Ballot.Bound)
 }
 
 // canHandOver is Snapshot.CanHandOver. An agent whose own files are on a stalled disk never votes.

@@ -13,12 +13,12 @@ type Slots struct {
 	Newest LSN `json:",omitempty"`
 }
 
-// Cover reports whether these are copies of all of the primary's. An earlier release reports only the names.
+// Cover reports whether these are copies of all of the primary's.
 func (s Slots) Cover(primary Slots) bool {
-	return s.Has == primary.Has && (s.Newest == primary.Newest || s.Newest == 0)
+	return s.Has == primary.Has && s.Newest == primary.Newest
 }
 
 // Include reports whether there is a copy of that slot, which the primary had when its Newest was as given.
 func (s Slots) Include(name string, newest LSN) bool {
-	return slices.Contains(strings.Fields(s.Has), name) && (s.Newest >= newest || s.Newest == 0)
+	return slices.Contains(strings.Fields(s.Has), name) && s.Newest >= newest
 }

@@ -29,7 +29,7 @@ type Fetch struct {
 	Run   uint64 // from its vote
 	From  Member
 	Until Position
-	// Patience is how long the election waits. An earlier release leaves it zero.
+	// Patience is how long the election waits.
 	Patience time.Duration `json:",omitempty"`
 }
 
@@ -149,6 +149,6 @@ func (n *Node) fetch(f *Fetch) {
 		n.note("fetching the log from %s to %s from %s", s.settled.Position, f.Until, f.From.Name)
 		s.state = loose
 		upstream := Upstream{Name: f.From.Name, SQLAddr: f.From.SQLAddr, Epoch: f.Until.Epoch}
-		n.begin(Op{Kind: OpFetch, Upstream: upstream, Until: f.Until.LSN, Delay: cmp.Or(f.Patience, fetchPatience)}, func(Result) {})
+		n.begin(Op{Kind: OpFetch, Upstream: upstream, Until: f.Until.LSN, Delay: f.Patience}, func(Result) {})
 	}
 }

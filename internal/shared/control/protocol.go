@@ -106,12 +106,12 @@ type Report struct {
 // Update goes from an agent to a proxy.
 type Update struct {
 	Node    string // the agent's own
-	Cluster string `json:",omitempty"` // whose epoch that is; empty before the first, from an earlier release and under Patroni
+	Cluster string `json:",omitempty"` // whose epoch that is; empty before the first, and under Patroni
 	Trial   bool   `json:",omitempty"` // only a proxy whose credential names that cluster may serve it
 	Epoch   uint64
 	Primary string
 	Nodes   []Node
-	// Known names all that the record has ever had as members. It is nil from an earlier release and under Patroni.
+	// Known names all that the record has ever had as members. It is nil under Patroni.
 	Known   []string      `json:",omitempty"`
 	Echo    time.Duration // Clock of the latest report
 	Cancels []Cancel      `json:",omitempty"`
@@ -136,14 +136,14 @@ type Hello struct {
 // Cancel is a CancelRequest that came to another proxy.
 type Cancel struct {
 	CancelKey
-	// ID is the same in the copies that come through different agents. It is empty from an earlier release.
+	// ID is the same in the copies that come through different agents.
 	ID string `json:",omitempty"`
 	// Age is how long that proxy has tried in vain to pass it on. The client may not have waited so long.
 	Age time.Duration `json:",omitempty"`
-	// Offered is from the agent's Hello just before, since the cancel may lie in its socket for long. It is zero from an earlier release.
+	// Offered is from the agent's Hello just before, since the cancel may lie in its socket for long.
 	Offered time.Duration `json:",omitempty"`
 	// By is the earliest time, as in Report.Clock, at which the agent stops waiting for the proxy to act. The client may
-	// then send its next request, which the cancel must spare. It is zero from an agent of an earlier release.
+	// then send its next request, which the cancel must spare.
 	By time.Duration `json:",omitempty"`
 }
 

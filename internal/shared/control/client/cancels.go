@@ -63,12 +63,8 @@ func (l *link) passCancels(u *control.Update) {
 		return
 	}
 	for _, cancel := range u.Cancels {
-		by := time.Now()
-		if cancel.By != 0 {
-			by = c.origin.Add(cancel.By)
-		}
 		if c.events.Cancel != nil {
-			c.cancels.once(cancel.ID, func() bool { return c.events.Cancel(cancel.CancelKey, by) })
+			c.cancels.once(cancel.ID, func() bool { return c.events.Cancel(cancel.CancelKey, c.origin.Add(cancel.By)) })
 		}
 	}
 	c.mu.Lock()
@@ -88,7 +84,7 @@ func (a *actedOn) once(id string, act func() bool) {
 	const generation = 8192
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.newer[id] || a.older[id] || !act() || id == "" {
+	if a.newer[id] || a.older[id] || !act() {
 		return
 	}
 	if len(a.newer)%generation == 0 {

@@ -63,7 +63,7 @@ func (c *Client) objection(u *control.Update) string {
 		return "an agent belongs to another cluster than the credential names" + reissue
 	case e.Cluster == "" && u.Trial:
 		return "an agent belongs to a trial, which the credential does not name" + reissue
-	case u.Known == nil: // an observer, or an agent of an earlier release
+	case u.Known == nil: // an observer
 	case slices.ContainsFunc(e.Voters, unknown), slices.ContainsFunc(c.seen.names[u.Cluster], unknown):
 		return "an agent's disk is from before the cluster grew; stop it, empty its agent.dir and data_dir, and list all nodes in its file"
 	case e.Cluster == "" && !followed && len(e.listed) > 0 && 2*len(slices.DeleteFunc(slices.Clone(e.listed), unknown)) <= len(e.listed):

@@ -34,15 +34,11 @@ func (c *Client) WithPrimary(ctx context.Context, attempt func(context.Context, 
 	return epoch, err
 }
 
-// AwaitSlotCopies waits until a logical slot that has just been made would survive a failover. An agent of an earlier release does not wait.
+// AwaitSlotCopies waits until a logical slot that has just been made would survive a failover.
 func (c *Client) AwaitSlotCopies(ctx context.Context, slot string) error {
 	var lacking []string
 	err := c.retry(ctx, func(ctx context.Context, addr string) error {
-		err := c.call(ctx, addr, control.PathSlotCopies, slot, &lacking)
-		if errors.Is(err, control.ErrWrongVersion) || errors.Is(err, control.ErrNotForProxies) {
-			return nil
-		}
-		return err
+		return c.call(ctx, addr, control.PathSlotCopies, slot, &lacking)
 	})
 	if err == nil && len(lacking) > 0 {
 		return fmt.Errorf("%s is not on %s", slot, strings.Join(lacking, ", "))

@@ -33,16 +33,11 @@ type keptCancel struct {
 // statement when the cancel request ends, and a late cancel would hit that one. So a proxy
 // that is too slow is told when, by its own clock, the wait for it ended.
 func (f *fleet) broadcast(ctx context.Context, cancel control.Cancel) (struct{}, error) {
-	offered := time.Since(f.origin)
-	if cancel.Offered != 0 {
-		offered = min(offered, cancel.Offered) // it may be an earlier agent's
-	}
+	offered := min(time.Since(f.origin), cancel.Offered) // it may be an earlier agent's
 	by := f.origin.Add(offered - cancel.Age)
-	if cancel.ID != "" { // or else a proxy could act on it twice
-		f.mu.Lock()
-		f.keptCancels = append(f.keptCancels[max(0, len(f.keptCancels)+1-maxKeptCancels):], keptCancel{cancel, by})
-		f.mu.Unlock()
-	}
+	f.mu.Lock()
+	f.keptCancels = append(f.keptCancels[max(0, len(f.keptCancels)+1-maxKeptCancels):], keptCancel{cancel, by})
+	f.mu.Unlock()
 	if cancel.Age == 0 {
 		by = by.Add(control.CancelPatience)
 	}
