@@ -53,19 +53,9 @@ func (s *Session) mayMove() bool {
 		s.backend == nil && s.pin == 0 && !s.locks.Any() && !s.cursors.Any() && !s.listening.Any() && s.hub == nil && s.doom.Cause() == nil && s.unjudged == nil
 }
 
-// Arrive takes in a session from another relay, whatever the limits on clients are.
+// arrive takes in a session from another relay, whatever the limits on clients are. It is told which of its settings it has from its class.
 // attach gives it its connection. outdated is any analyzer: it stands in for the
 // database's until that is fetched, which happens before any statement is sent.
-func (r *Relay) Arrive(m Moving, outdated *effects.Analyzer, attach func(*Session) (Link, error)) error {
-	s, err := r.arrive(m, 0, outdated, attach)
-	if err == nil {
-		s.startKeeping()
-		s.becameIdle()
-	}
-	return err
-}
-
-// arrive is told which of the session's settings it has from its class.
 func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, attach func(*Session) (Link, error)) (*Session, error) {
 	r.tick()
 	state := m.State

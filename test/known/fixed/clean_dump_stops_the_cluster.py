@@ -4,7 +4,7 @@ Steps: dump the cluster, and restore that with psql through a proxy. With CONTRO
 Expected: the table is back. That one statement may be refused.
 Before: there is no primary until the agents are restarted. The restore ends after it has dropped the databases.
 Cause: the role is made again with another OID. The agents' open sessions have the old one, which is no superuser any more, and
-nothing makes them log in again (internal/agent/postgres/session.go).
+nothing makes them log in again (internal/agent/postgres/pgnode/session.go).
 """
 
 import os

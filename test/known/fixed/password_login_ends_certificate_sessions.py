@@ -4,7 +4,7 @@ Steps: the servers are reached over TLS, as by default off the loopback. A role 
 its password. One client logs in by certificate, and then another by password. The primary fails over. With CONTROL=1 nobody uses the password.
 Expected: the password is accepted, and the first session goes on.
 Before: the first session gets FATAL 08006 when it next needs a new backend. Where no backend is open yet, the password's login itself gets "connection requires a valid client certificate".
-Cause: the servers' rule `hostssl all +holdfast_certificate all cert` (internal/agent/postgres/door.go) refuses the proxy's login by password, and Proxy.logIn does not
+Cause: the servers' rule `hostssl all +holdfast_certificate all cert` (internal/agent/postgres/entrance/door.go) refuses the proxy's login by password, and Proxy.logIn does not
 then use the agent's door. Relay.join (internal/proxy/relay/class.go) has by then replaced the credentials of the whole class with the latest.
 """
 

@@ -7,7 +7,7 @@ never opens. A row is inserted while the command fails. It is mended, and the ba
 Expected: the first two streams are ended and the others are not. `holdfast check` reports that, and the failing command. The restore has the row.
 Before: it ended before the skipped epoch, with no error.
 Cause: a restore looks for the latest timeline only up to the first history file that is missing. The agent gave its placeholder
-(internal/agent/postgres/timeline.go) only to archive_command, and pg_receivewal fetches only the files of timelines that it streams.
+(internal/agent/postgres/wal/timeline.go) only to archive_command, and pg_receivewal fetches only the files of timelines that it streams.
 """
 
 import subprocess
