@@ -67,4 +67,3 @@ With `%L` in its place there is no free text, and it takes 1.0 to 1.7 ms either 
 [Rules were built and measured](unseen-state.md#tried-and-not-kept) for the first, for `LOAD` and for C code.
 
 - A setting that only free text or C code reads. Nothing shows that read.
-- A custom setting that only hidden text has made in a block that is then lost reads as NULL, and not as empty. To doubt every name there would give 55000 to each trigger that tests one, until its session connects again.

@@ -27,3 +27,9 @@ In a failed block the backend can be given nothing, so `ROLLBACK; EXECUTE ...` g
 A statement that is no longer valid fails the Query before any of it has run.
 
 **Wrong guesses.** That the backend could be given them in the Query's own transaction: `BEGIN ISOLATION LEVEL ...` then got 25001. And that a `Sync` between would do: the case hung. They now go in a block of their own.
+
+## A lost block's hidden setting
+
+A name outlasts a rollback, and only the epilogue asked for those that hidden code had made. To doubt every name after a loss had been argued against, since each trigger that tests one would get 55000.
+Now a request that runs such code in a block ends with one more statement, in the same round trip. It asks for the names that something reads and the session lacks, and is left out if there are none.
+After a loss those are exact, and a read of any other name is refused, as it is after a commit. Only behind a statement that has failed can nothing be asked, so if that block is lost before its `ROLLBACK` the known names are doubted.

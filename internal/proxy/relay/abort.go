@@ -34,6 +34,9 @@ func (s *Session) reset() {
 	w := s.w
 	w.cancel.Restart(w.clock.Began())
 	s.undoDiscard()
+	if w.journal.Told() {
+		w.history.NoteMade(w.doubts.MadeSoFar())
+	}
 	w.history.ThrowAway(&w.delta, w.executed, w.journal.Told())
 	w.caughtUp.Over()
 	w.forgetAttempt()

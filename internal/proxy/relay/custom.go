@@ -208,7 +208,7 @@ func (s *Session) knowsWhatItMade() bool {
 // keepMade gives the session the names that its transaction has made, or may have.
 func (s *Session) keepMade() {
 	w := s.w
-	if earlier := w.history.Made(); len(w.delta.Made)+len(earlier.Made)+len(earlier.MayMake)+len(s.unknown)+len(w.doubts.Computed()) > 0 {
+	if earlier := w.history.Made(); len(w.delta.Made)+len(earlier.Made)+len(earlier.MayMake)+len(s.unknown)+len(w.doubts.Computed()) > 0 || w.doubts.RanUnnamed() {
 		s.customs().KeepMade(!w.commit.LeftNothing() || w.frozen.Place().HasBlock(), earlier.Made, earlier.MayMake)
 	}
 }

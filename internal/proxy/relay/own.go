@@ -58,6 +58,7 @@ func (s *Session) sendAtRequestEnd() bool {
 		return false
 	}
 	asked := w.holdings.text.watch.Unsampled() && w.holdings.text.watch.Sample(s.customs(), exchange.Support)
+	asked = w.doubts.OwesMadeSoFar() && s.customs().AskMadeSoFar() || asked
 	facts, putOff := w.tenure.AskAfter(s.asAttempt(), commit.Lasting)|w.owedIsolation()|w.sets.OwedHash(), s.putsOffCheck()
 	if s.owesCheck() && (!putOff || w.draws.MayDrawLate()) && (facts&^probe.Isolation != 0 || w.draws.Unasked()) &&
 		(!s.differsInSettings() || s.backend.domainsToCheck() == nil) {

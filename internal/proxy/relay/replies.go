@@ -101,6 +101,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.carrying().GotRoleTaken(e.name, row.Value())
 	case exchange.AssignedSettings:
 		s.customs().GotUnnamed(e.role, row.Value())
+	case exchange.MadeSoFar:
+		s.customs().GotMadeSoFar(&row)
 	case exchange.SettingSource:
 		s.carrying().GotSource(e.name, e.role, &row)
 	case exchange.SequenceValue:

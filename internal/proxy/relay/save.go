@@ -156,7 +156,9 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 	p.Ran, p.Cancelled = !w.between(), w.cancelled()
 	p.Computed, p.ForgotDraws = w.doubts.Computed(), w.forgotDraws
 	s.kept.NoteTimes(&p.Times, new(s.waitSoFar()), w.HasBlock(), w.blockAt)
-	if w.history.Save(p, &w.delta, w.snapshot); w.doubts.NewList() != "" {
+	history := w.history
+	history.NoteMade(w.doubts.MadeSoFar())
+	if history.Save(p, &w.delta, w.snapshot); w.doubts.NewList() != "" {
 		p.MayMake = append(p.MayMake, w.doubts.NewList())
 	}
 

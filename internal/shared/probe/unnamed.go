@@ -20,3 +20,7 @@ var HoldingsSoFar = Qualified(`select @bool_or(locktype = 'object' and classid =
  @bool_or(locktype = 'advisory'), exists (select from @pg_cursor() where is_holdable), exists (select from @pg_listening_channels()),
  (select @string_agg(@encode(@convert_to(name, @getdatabaseencoding()), 'hex'), ' ') from @pg_prepared_statement() where from_sql)
  from @pg_lock_status() where pid = @pg_backend_pid()`)
+
+// Made lists those of the settings in $1 that have a value, and then those that are empty. Spaces separate the entries of each list.
+var Made = Qualified(`select @string_agg(n, ' ') filter (where v operator(@<>) ''), @string_agg(n, ' ') filter (where v operator(@=) '')
+ from @unnest(@string_to_array($1, ' ')) n, @current_setting(n, true) v`)

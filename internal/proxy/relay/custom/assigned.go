@@ -14,20 +14,25 @@ import (
 
 // What statements have changed without naming it is found in the list of all that the server has been assigned.
 
-// ReadUnnamed asks, if the attempt has run such a statement.
-func (c *Scope) ReadUnnamed(role exchange.Role) {
-	if c.Doubts.unnamed == noSettings || c.Pin == session.Unnamed || !c.ListsSettings(role) {
-		return
-	}
+// namesToAsk returns the custom settings that anything is known to read or change.
+func (c *Scope) namesToAsk() []string {
 	read, _ := c.Analyzer.StoredReads()
 	changed, _ := c.Analyzer.StoredSets()
 	names, _ := c.askedNames()
 	for name := range c.Settings.All() {
 		names = append(names, name)
 	}
-	names = slices.DeleteFunc(outline.SortedUnion(slices.AppendSeq(names, maps.Keys(c.DB.readNames)), append(changed, read...)), func(name string) bool {
+	return slices.DeleteFunc(outline.SortedUnion(slices.AppendSeq(names, maps.Keys(c.DB.readNames)), append(changed, read...)), func(name string) bool {
 		return !mayAskFor(name) || c.Analyzer.OfModule(name)
 	})
+}
+
+// ReadUnnamed asks, if the attempt has run such a statement.
+func (c *Scope) ReadUnnamed(role exchange.Role) {
+	if c.Doubts.unnamed == noSettings || c.Pin == session.Unnamed || !c.ListsSettings(role) {
+		return
+	}
+	names := c.namesToAsk()
 	list := strings.Join(names, " ")
 	c.Triggers.asking = names
 	if c.Doubts.unnamed == anySettings && !c.Doubts.opaque && !slices.ContainsFunc(*c.Unknown, isAskedList) {
@@ -53,6 +58,9 @@ func (c *Scope) GotUnnamed(role exchange.Role, list []byte) {
 	}
 	t := c.Triggers
 	earlier := t.asked
+	if role == exchange.Epilogue {
+		k.soFar = madeSoFar{}
+	}
 	if role == exchange.Epilogue && k.unnamed == anySettings {
 		t.asked, t.unread = t.asking, nil
 	}

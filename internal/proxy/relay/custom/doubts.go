@@ -15,6 +15,7 @@ type Doubts struct {
 
 	unnamed       settingsReach // beyond those that its statements name
 	unnamedUnread bool
+	soFar         madeSoFar
 	readsComputed bool     // a statement reads a setting whose name it computes
 	newList       string   // the entry of askedSince, if this attempt has given it to the session
 	unlisted      []string // the session's settings that such a statement had reset by the commit

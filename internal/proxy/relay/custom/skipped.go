@@ -247,6 +247,7 @@ func (c *Scope) KeepMade(left bool, made, mayMake []string) {
 		}
 	}
 	c.KeepEarlier(made, mayMake, true)
+	c.keepMadeSoFar()
 	if len(*c.Unknown) > 0 {
 		*c.Unknown = slices.DeleteFunc(*c.Unknown, func(name string) bool { return d.Fate(name) == session.Proven })
 	}

@@ -209,7 +209,7 @@ func (c *Scope) NoteUnnamed(st *effects.Statement, bind []byte, hidden bool) (ca
 		can.Any, can.First = true, !earlier
 	}
 	if reach != noSettings {
-		k.unnamed, k.unnamedUnread = max(k.unnamed, reach), true
+		k.unnamed, k.unnamedUnread, k.soFar.unasked = max(k.unnamed, reach), true, true
 	}
 	// A transaction that does both would be refused the next time, so its session keeps the backend.
 	k.readsComputed = k.readsComputed || !st.Splices && slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Computed })

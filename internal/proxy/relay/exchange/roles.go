@@ -25,6 +25,7 @@ const (
 	RoleOIDs
 	RoleTaken
 	AssignedSettings
+	MadeSoFar
 	ModuleLoaded
 	PlansDiscarded
 	SequenceValue

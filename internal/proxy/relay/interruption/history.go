@@ -3,6 +3,8 @@
 package interruption
 
 import (
+	"slices"
+
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -95,6 +97,11 @@ func (h *History) ThrowAway(changes *session.Delta, executed, told bool) {
 		h.made = h.made.With(changes)
 	}
 	h.drawn = append(h.drawn, changes.Advanced...)
+}
+
+// NoteMade adds names that such an attempt has made, or may have, and that its changes lack.
+func (h *History) NoteMade(made, mayMake []string) {
+	h.made = takeover.MadeNames{Made: slices.Concat(h.made.Made, made), MayMake: slices.Concat(h.made.MayMake, mayMake)}
 }
 
 // Save adds the history to a checkpoint, together with the changes of the present attempt.
