@@ -28,6 +28,14 @@ A statement that is no longer valid fails the Query before any of it has run.
 
 **Wrong guesses.** That the backend could be given them in the Query's own transaction: `BEGIN ISOLATION LEVEL ...` then got 25001. And that a `Sync` between would do: the case hung. They now go in a block of their own.
 
+## Another's temporary schema
+
+A comparison with `pg_my_temp_schema()` or `current_schemas(true)` was let through unless it matched a list of forms that keep an empty schema's row. That list had missed forms three times.
+It is now the other way round. The other side must be a column in which the catalogs give a schema, and each read of `pg_namespace` must be tied by `oid` to the schema of an object, in a way that drops its other rows.
+Any other query moves to another backend, or gets 55000 where it cannot. That happens only past [the bound](temporary-schemas.md) on backends that are set apart.
+At first columns went by their names alone, so `(SELECT 0::oid) t` was believed. To follow aliases has no end, since casts, `CASE` and `UNION` all name columns.
+So the column must be qualified by a catalog's alias, or the statement must read nothing but catalogs. A table counts as one by its schema, or by the prefix `pg_` if it has none.
+
 ## A lost block's hidden setting
 
 A name outlasts a rollback, and only the epilogue asked for those that hidden code had made. To doubt every name after a loss had been argued against, since each trigger that tests one would get 55000.

@@ -42,8 +42,9 @@ That `Unread` meant unknown code: any use of a temporary table has it, so at fir
 
 `current_schema()` makes a temporary schema under a search path that begins with `pg_temp`. For `SET LOCAL` and a function's `SET` clause, [the epilogue asks](unseen-state.md#fixed).
 
-**Left.** Past the bound, a query that compares, reads other catalogs too, and keeps an empty schema's row in a way that `noteListedSchemas` does not know can still show it.
-A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
+Past the bound, a comparison runs only if it [is shown to be a lookup of objects](last-wrong-answers.md#anothers-temporary-schema).
+
+**Left.** A session whose first temporary table comes late in a transaction still costs a login, as does one that goes on after a `DROP` or `ALTER` within a transaction.
 
 ## Measured
 

@@ -110,7 +110,8 @@ type walker struct {
 	inCondition   bool           // the statement is the SELECT of one
 	sureSets      int            // those of Sets that the statement cannot skip
 	shownPIDs     int            // calls of pg_backend_pid() that are not just compared
-	comparedCall  *pg.FuncCall   // see noteComparedCall
+	comparedCall  comparedCall   // see noteComparedCall
+	comparedWith  []*pg.Node     // the columns of the statement's calls that are only compared
 	ownCurrvals   []uint32       // see Statement.Currvals
 	inCatalog     bool           // the code is a stored function's
 	usesDefault   bool           // a DEFAULT was seen in place of a value
