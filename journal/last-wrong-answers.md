@@ -41,3 +41,10 @@ So the column must be qualified by a catalog's alias, or the statement must read
 A name outlasts a rollback, and only the epilogue asked for those that hidden code had made. To doubt every name after a loss had been argued against, since each trigger that tests one would get 55000.
 Now a request that runs such code in a block ends with one more statement, in the same round trip. It asks for the names that something reads and the session lacks, and is left out if there are none.
 After a loss those are exact, and a read of any other name is refused, as it is after a commit. Only behind a statement that has failed can nothing be asked, so if that block is lost before its `ROLLBACK` the known names are doubted.
+
+## Stand-ins: tried, and not kept
+
+A statement with `pg_backend_pid()`, or with a `currval` that its backend lacks, has the right result only if its text is changed. No SQL gives a backend another PID, a `currval` without `setval`, or another `current_query()`.
+So it can only be refused. [That rule](../experiments/unseen-state/refuse-stand-ins.patch) was built again, and fails `audited_insert_loses_currval`:
+an insert of a parent and then of an audited child with `currval` gets 0A000 whenever another session has taken the backend between them. The rows are right without it, and only the stored text differs.
+[The earlier options](bugs/audit-trigger-stores-another-query.md) are on record too.

@@ -278,3 +278,14 @@ Judged by a reviewer of the tests, a model. Both cases had required a loss to be
 |---|---|---|
 | `invalid_index_loses_an_unlogged_table` expects a stop beside a prepared lock to keep the table | Looser in one check, and restored | It requires the rows and status 0 there. The old check, of status 1 and the table's name, follows a stop whose files cannot be kept. But any such stop now logs the name, and that hid a report of the loss which lacked it. The case now looks in that report, which has the name again |
 | `switchover_empties_unlogged_table` expects a stop to keep the table that cannot be rewritten | Stricter | All three tables must have their rows. A second stop must exit with 1, name the table in the report of the loss and not just anywhere in the log, and keep the small one. The large table is no longer kept beside a loss, since its second rewrite is gone |
+
+## The last wrong answers
+
+Judged by a reviewer who did not write the changes, a model.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `plain_test.go` compares `pg_tables.schemaname` where it had `plain.a` | As strict, and one answer has changed by design | With `plain.a` the four lines would pass for the column's name alone, and no longer test their own form. The one line that had counted as a lookup is back with its old text, and now counts as none: an application's column may hold anything. Past the bound, that query can get 55000 |
+| `c_code_keeps_its_own_state` is split into `c_code_sets_the_seed`, fixed, and `c_code_keeps_its_own_setting`, open | Stricter | The seed has seven forms, may no longer be refused, and must pin no bystander. The setting has the same steps and check |
+| `audit_trigger_stores_a_stand_in` has lost its `EXECUTE` | Stricter | That form is the first of `audit_trigger_stores_a_lone_execute`, which must pass. The other two stay open, unchanged |
+| `cross_join_shows_anothers_temporary_schema` tries each form after each maker, and ends once each has met the other's schema | As strict | It has a fourth form, and each has up to 90 tries in place of 30. It takes 9 s in place of 22. This change is the reviewer's own |
