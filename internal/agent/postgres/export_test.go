@@ -15,8 +15,6 @@ const (
 	SpareConnections = spareConnections
 )
 
-var ()
-
 func (s *Server) Options() *engine.Options { return &s.Opts }
 
 func (s *Server) Command(ctx context.Context, program string, args ...string) *exec.Cmd {
