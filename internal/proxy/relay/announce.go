@@ -8,15 +8,19 @@ import (
 	"holdfast/internal/shared/probe"
 )
 
-var sqlChanged = session.Own(probe.Changed)
+var (
+	sqlChanged = session.Own(probe.Changed)
+	sqlPlaces  = session.Own(probe.Places, exchange.OIDText)
+)
 
 // mayChangeSchema comes ahead of statements. One that may commit by itself is announced before it starts. So is
 // one that alters an object, though as Early: whatever queues behind its locks runs the new definition, and
 // cannot be given a setting once it has been sent.
-func (s *Session) mayChangeSchema(stmts []effects.Statement) bool {
+func (s *Session) mayChangeSchema(stmts []effects.Statement, uses *effects.Footprint) bool {
 	w, commits, alters := s.w, false, false
 	for i := range stmts {
 		w.schema.Add(&stmts[i])
+		w.schema.Expect(&stmts[i], uses)
 		commits = commits || stmts[i].Flags&effects.OwnTransaction != 0 && (!w.inBlock() || stmts[i].ShowsText && stmts[i].Flags&effects.Unparsed != 0)
 		alters = alters || stmts[i].Flags&effects.Schema != 0 && !w.history.Recovered() && s.class.db.Analyzer().Alters(stmts[i].Changes)
 	}
@@ -32,6 +36,9 @@ func (s *Session) mayCommitSchema() bool {
 	}
 	if c.AsksNames(s.class.db.Copy) {
 		s.run(sqlChanged, exchange.Closing).readAs(exchange.ChangedNames)
+	}
+	if names := c.AsksPlaces(s.class.db.Copy); names != nil {
+		s.run(sqlPlaces, exchange.Closing, names).readAs(exchange.ChangedPlaces)
 	}
 	return s.caughtUp() && s.announced(false)
 }

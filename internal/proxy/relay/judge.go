@@ -25,7 +25,7 @@ func analyzeAs(s *Session, text []byte, lexing effects.Lexing) *effects.Query {
 	if q := quickAs(s, text, lexing); q != nil {
 		return q
 	}
-	if done := &w.analyzed; done.analyzer == a && done.lexing == lexing && bytes.Equal(done.text, text) && !s.steeredFrom(done.query) {
+	if done := &w.analyzed; done.analyzer == a && done.lexing == lexing && bytes.Equal(done.text, text) && !s.steeredFrom(done.query, text) {
 		return done.query
 	}
 	waiting := s.park(flow.ForParser)
@@ -76,10 +76,12 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	if s.unjudged != nil && !s.judgedLate() {
 		return false
 	}
-	if q != nil && w.Script.Active() {
-		s.weigh(q, w.Script.Text())
-	} else if q != nil {
-		s.weigh(q, w.judgement.Text())
+	text := w.judgement.Text()
+	if w.Script.Active() {
+		text = w.Script.Text()
+	}
+	if q != nil {
+		s.weigh(q, text)
 	}
 	if !s.take(s.checkGate(true)) {
 		return false
@@ -90,19 +92,20 @@ func (s *Session) judged(q *effects.Query, stmts []effects.Statement) bool {
 	if !w.started {
 		w.judgement.DropOutdated(db.Copy)
 	}
+	uses := (*seeker)(s).footprint(q, text)
 	switch {
 	case q == nil || !q.UsesCatalog():
-	case w.replica && s.backend != nil && db.Analyzer().ChangedSince(q, db.OnReplicas().Definitions):
+	case w.replica && s.backend != nil && uses.ChangedSince(db.OnReplicas().Definitions):
 		s.rerunAlone()
 		return false
 	case w.plan.Read() && !w.replica && w.avoid.Distrusted():
 		s.rerunAlone() // it was queued as a read before the change was announced
 		return false
-	case w.history.Replays() > 0 && w.Pos() <= w.frozen.Place().Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && db.Analyzer().ChangedSince(q, w.firstJudged):
+	case w.history.Replays() > 0 && w.Pos() <= w.frozen.Place().Pos() && effects.AnyOf(q.Statements, effects.Outside|effects.Unlogged) && uses.ChangedSince(w.firstJudged):
 		s.fail(failure.EffectUnknown) // its first run may have done what a replay must not, or cannot
 		return false
 	}
-	return s.mayChangeSchema(stmts)
+	return s.mayChangeSchema(stmts, &uses)
 }
 
 // weigh notes that the attempt relies on an analysis, and asks for a refresh if there is a reason to doubt it.
@@ -113,7 +116,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 		Block: w.HasBlock(), Seated: s.backend != nil, Unnamed: s.pin == session.Unnamed, Recovered: w.history.Recovered(),
 		Unmarked: w.history.Unmarked(), Place: [2]int{w.Pos(), w.Script.Next()}, OwnDDL: w.flags&effects.Schema != 0, Forgets: w.journal.Dropped() && w.flight.Pending() == 0,
 	}
-	if w.judgement.Weigh(q, text, db.Copy, &at, &w.avoid) && w.firstJudged == 0 {
+	if w.judgement.Weigh(q, text, (*seeker)(s), db.Copy, &at, &w.avoid) && w.firstJudged == 0 {
 		w.firstJudged = db.Analyzer().Version()
 	}
 }

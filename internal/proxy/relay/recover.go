@@ -161,7 +161,8 @@ func (s *Session) mayHaveWrittenUnmarked() bool {
 		return w.flags&effects.Writes != 0
 	}
 	return slices.ContainsFunc(w.judgement.Relied(), func(on judgement.Relied) bool {
-		return on.Query().RunsCode() && (on.Query().DependsOn(db.Changing()) || db.Analyzer().ChangedSince(on.Query(), w.firstJudged))
+		uses := on.Footprint(db.Copy)
+		return on.Query().RunsCode() && (uses.Meets(db.Changing()) || uses.ChangedSince(w.firstJudged))
 	})
 }
 

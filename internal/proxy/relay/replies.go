@@ -132,6 +132,8 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.timed = true
 	case exchange.ChangedNames:
 		w.schema.GotNames(row.Value())
+	case exchange.ChangedPlaces:
+		w.schema.GotPlaces(s.class.db.Copy, row.Value())
 	case exchange.CursorScrolls:
 		w.holdings.cursor.GotScrolls(&row)
 	case exchange.RewrittenRows:

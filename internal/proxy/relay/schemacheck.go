@@ -124,7 +124,7 @@ func (b *Backend) domainsToCheck() [][]byte {
 	for _, s := range b.users {
 		if s.w != nil && s.w.judgement.OwesDomains() {
 			onlyReads = onlyReads && s.w.plan.Read()
-			domains = s.w.judgement.AppendDomains(domains, analyzer)
+			domains = s.w.judgement.AppendDomains(domains, b.class.db.Copy)
 		}
 	}
 	return analyzer.DomainCheckArguments(domains, onlyReads)

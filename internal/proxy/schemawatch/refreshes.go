@@ -20,9 +20,12 @@ type Refreshes struct {
 
 	all           Refresh            // the last that covered every name
 	byName        map[string]Refresh // the last that read one
+	byPlace       map[place]Refresh  // or its objects in one schema
 	quietSince    Refresh            // the first since which the catalog had not changed, when the last began
 	invalidations uint64
 }
+
+type place struct{ name, schema string }
 
 // Next returns the first refresh that has yet to begin.
 func (r *Refreshes) Next() Refresh { return r.begun + 1 }
@@ -35,8 +38,13 @@ func (r *Refreshes) Invalidations() uint64 { return r.invalidations }
 
 // Request has the next refresh read some objects, and returns its number. Those that are only doubted need no reading if the agent can vouch for all.
 func (r *Refreshes) Request(at effects.Changes, doubted ...string) Refresh {
+	return r.request(at, effects.Changes{Names: doubted})
+}
+
+func (r *Refreshes) request(at, doubted effects.Changes) Refresh {
 	r.wanted.At, r.due = r.wanted.At.Add(at), true
-	r.wanted.Doubted = slices.Compact(slices.Sorted(slices.Values(append(r.wanted.Doubted, doubted...))))
+	doubted = doubted.Merge(r.wanted.Doubts())
+	r.wanted.Doubted, r.wanted.DoubtedIn = doubted.Names, doubted.In
 	return r.Next()
 }
 
@@ -55,7 +63,7 @@ func (r *Refreshes) Begin() (request control.Look, begins bool) {
 func (r *Refreshes) Answered(answer control.Looked, err error) {
 	if r.answer = answer; err != nil {
 		r.answer, r.failed = control.Looked{}, true
-		r.Request(r.asked.At, r.asked.Doubted...)
+		r.request(r.asked.At, r.asked.Doubts())
 	}
 }
 
@@ -77,11 +85,16 @@ func (r *Refreshes) Fetched(generation uint64) {
 	if r.answer.All {
 		r.all = r.ended
 	}
-	if r.byName == nil || len(r.byName) > mostNames {
-		r.byName = map[string]Refresh{}
+	if r.byName == nil || len(r.byName)+len(r.byPlace) > mostNames {
+		r.byName, r.byPlace = map[string]Refresh{}, map[place]Refresh{}
 	}
 	for _, name := range r.asked.Doubted {
-		r.byName[name] = r.ended
+		if r.asked.DoubtedIn[name] == nil {
+			r.byName[name] = r.ended
+		}
+		for _, schema := range r.asked.DoubtedIn[name] {
+			r.byPlace[place{name, schema}] = r.ended
+		}
 	}
 	r.answer = control.Looked{}
 }
@@ -89,8 +102,8 @@ func (r *Refreshes) Fetched(generation uint64) {
 // CoverAll reports whether every name is known as it was at that refresh, or later.
 func (r *Refreshes) CoverAll(earliest Refresh) bool { return r.all >= earliest }
 
-// Cover is CoverAll for q's names.
-func (r *Refreshes) Cover(q *effects.Query, earliest Refresh) bool {
+// Cover is CoverAll for the objects that a statement uses.
+func (r *Refreshes) Cover(q *effects.Footprint, earliest Refresh) bool {
 	if r.CoverAll(earliest) || !q.HasNames() {
 		return true
 	}
@@ -101,11 +114,19 @@ func (r *Refreshes) Cover(q *effects.Query, earliest Refresh) bool {
 			seen.Earliest = min(seen.Earliest, uint64(r.byName[name]))
 		}
 	}
-	return r.Ended(earliest) && Refresh(seen.Earliest) >= min(earliest, r.quietSince)
+	since := min(earliest, r.quietSince)
+	return r.Ended(earliest) && (Refresh(seen.Earliest) >= since || len(r.byPlace) > 0 && r.coverPlaces(q.Objects(), since))
+}
+
+func (r *Refreshes) coverPlaces(objects effects.Changes, since Refresh) bool {
+	return !slices.ContainsFunc(objects.Names, func(name string) bool {
+		older := func(schema string) bool { return r.byPlace[place{name, schema}] < since }
+		return r.byName[name] < since && (objects.In[name] == nil || slices.ContainsFunc(objects.In[name], older))
+	})
 }
 
 // Needed returns a refresh to wait for, or zero if q is covered. It may fall short, so ask again when it has ended.
-func (r *Refreshes) Needed(q *effects.Query, earliest Refresh) Refresh {
+func (r *Refreshes) Needed(q *effects.Footprint, earliest Refresh) Refresh {
 	switch {
 	case r.Cover(q, earliest):
 		return 0
@@ -114,5 +135,5 @@ func (r *Refreshes) Needed(q *effects.Query, earliest Refresh) Refresh {
 	case r.quietSince < r.ended && r.Cover(q, r.ended):
 		return r.Request(effects.Changes{}) // most likely nothing has changed since
 	}
-	return r.Request(effects.Changes{}, q.Names()...)
+	return r.request(effects.Changes{}, q.Objects())
 }

@@ -13,7 +13,10 @@ import (
 func TestARefreshCoversOnlyWhatTheAgentVouchesFor(t *testing.T) {
 	a, err := effects.NewAnalyzer(effects.BuildCatalog([]effects.Table{{Name: "t"}, {Name: "u"}}, nil, nil))
 	testkit.Must(t, err)
-	onT, onU := a.Analyze([]byte("table t"), effects.Lexing{}), a.Analyze([]byte("table u"), effects.Lexing{})
+	uses := func(text string) *effects.Footprint {
+		return new(a.Footprint(a.Analyze([]byte(text), effects.Lexing{}), nil, nil))
+	}
+	onT, onU := uses("table t"), uses("table u")
 	var r Refreshes
 	run := func(answer control.Looked) control.Look {
 		t.Helper()

@@ -15,9 +15,9 @@ type State struct {
 	Changes     uint64 // counts what the agent has published; a new column need not show in the others
 }
 
-// Outdated reports whether anything that q rests on, or the storage of a table that it reads, has changed since.
-func (s State) Outdated(a *effects.Analyzer, q *effects.Query) bool {
-	return a.ChangedSince(q, s.Definitions) || a.StorageChangedSince(q, s.Storage)
+// Outdated reports whether anything that a statement uses, or the storage of a table that it reads, has changed since.
+func (s State) Outdated(uses *effects.Footprint) bool {
+	return uses.ChangedSince(s.Definitions) || uses.StorageChangedSince(s.Storage)
 }
 
 // Replicas follows a database's changes to the replicas.

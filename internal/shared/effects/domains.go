@@ -41,12 +41,6 @@ func (f *Footprint) AppendDomains(domains []Domain) []Domain {
 	return domains
 }
 
-// AppendDomains is that of q's Footprint for any session.
-func (a *Analyzer) AppendDomains(domains []Domain, q *Query) []Domain {
-	anywhere := a.Footprint(q, nil, nil)
-	return anywhere.AppendDomains(domains)
-}
-
 // DomainCheckArguments returns those of probe.DomainCheck, or nil if it has nothing to compare or not every role may run it.
 // Where the search path is not known, a name stands for all its namesakes, which may be too many to compare behind each read.
 // A read takes no default, so for reads alone only their constraints are then checked.
@@ -73,7 +67,8 @@ func (a *Analyzer) checksDomains() bool {
 // NeedsLookAtTypes reports whether only the agent can tell in time that a type of a query's has changed.
 func (a *Analyzer) NeedsLookAtTypes(q *Query) bool {
 	if !a.catalog.Untriggered {
-		return !a.checksDomains() && a.AppendDomains(nil, q) != nil
+		anywhere := a.Footprint(q, nil, nil)
+		return !a.checksDomains() && anywhere.AppendDomains(nil) != nil
 	}
 	return slices.ContainsFunc(q.Names(), func(name string) bool {
 		return slices.ContainsFunc(a.catalog.named(name).types, func(o object) bool { return o.Callable })

@@ -28,13 +28,18 @@ type Store struct {
 	asked  map[string]bool // until it is whole
 	edits  uint64
 
-	byName   map[string][]nodeID
+	byName   map[string][]namesake
 	users    map[nodeID]int // of each function and body
 	builtins *builtins
 	horizon  string // see horizonQuery; as of the last pass
 	started  string // likewise
 	small    string // see smallCatalogs; as of the last reading
 	passed   uint64 // edits, as of the last full pass
+}
+
+type namesake struct {
+	id   nodeID
+	home string
 }
 
 type stored struct {
@@ -120,12 +125,12 @@ func (s *Store) apply(units map[nodeID]*stored, asked []string, whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byName == nil {
-		s.byName, s.users, s.asked = map[string][]nodeID{}, map[nodeID]int{}, map[string]bool{}
+		s.byName, s.users, s.asked = map[string][]namesake{}, map[nodeID]int{}, map[string]bool{}
 	}
 	var released []nodeID
 	for id, next := range units {
-		if old := s.get(id); old != nil && next != nil && bytes.Equal(old.line, next.line) {
-			old.stamp, old.home = next.stamp, next.home
+		if old := s.get(id); old != nil && next != nil && bytes.Equal(old.line, next.line) && old.home == next.home {
+			old.stamp = next.stamp
 		} else if old != nil || next != nil {
 			released = append(released, s.set(id, next)...)
 		}
@@ -163,7 +168,7 @@ func (s *Store) set(id nodeID, next *stored) (released []nodeID) {
 	if old := s.get(id); old != nil {
 		count(old, -1)
 		delete(s.units[bucket], id)
-		if s.byName[old.name] = slices.DeleteFunc(s.byName[old.name], func(other nodeID) bool { return other == id }); len(s.byName[old.name]) == 0 {
+		if s.byName[old.name] = slices.DeleteFunc(s.byName[old.name], func(other namesake) bool { return other.id == id }); len(s.byName[old.name]) == 0 {
 			delete(s.byName, old.name)
 		}
 		released = old.uses
@@ -174,7 +179,7 @@ func (s *Store) set(id nodeID, next *stored) (released []nodeID) {
 			s.units[bucket] = map[nodeID]*stored{}
 		}
 		if s.units[bucket][id] = next; next.name != "" {
-			s.byName[next.name] = append(s.byName[next.name], id)
+			s.byName[next.name] = append(s.byName[next.name], namesake{id, next.home})
 		}
 	}
 	s.edits++
@@ -321,9 +326,9 @@ func (r *reading) byNames(ctx context.Context, c Changes) error {
 
 // appendNamed appends the units of a name in some schemas, or with none in all.
 func (s *Store) appendNamed(ids []nodeID, name string, schemas []string) []nodeID {
-	for _, id := range s.byName[name] {
-		if len(schemas) == 0 || slices.Contains(schemas, s.get(id).home) {
-			ids = append(ids, id)
+	for _, one := range s.byName[name] {
+		if len(schemas) == 0 || slices.Contains(schemas, one.home) {
+			ids = append(ids, one.id)
 		}
 	}
 	return ids

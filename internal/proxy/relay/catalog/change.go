@@ -17,9 +17,12 @@ const renewEvery = control.AnnouncementLife / 5
 // Change is what an attempt does to the schema.
 type Change struct {
 	changes      effects.Changes
-	untold       bool // code that is not understood may change more
-	besideWrites bool // other statements write or run code, and may set off what it defines
-	asked        bool // the backend, which objects those are
+	untold       bool                // code that is not understood may change more
+	besideWrites bool                // other statements write or run code, and may set off what it defines
+	asked        bool                // the backend, which objects those are
+	askedPlaces  bool                // and in which schemas they are
+	placed       map[string][]string // its answer
+	expected     effects.Changes     // where the search path most likely leads, until then
 	announcement *announcement
 	publishing   bool // it is over, and its client waits for the fleet to know
 }
@@ -39,6 +42,7 @@ func (c *Change) Add(st *effects.Statement) {
 	if st.Flags&effects.Schema == 0 {
 		return
 	}
+	c.askedPlaces, c.placed = false, nil
 	if c.asked, c.untold = false, c.untold || st.Untold(); st.Changes != nil {
 		c.changes = c.changes.Add(*st.Changes)
 	}
@@ -50,6 +54,27 @@ func (c *Change) GotNames(names []byte) {
 	if len(names) > 0 {
 		c.changes = c.changes.Add(effects.Changes{Names: strings.Split(string(names), "\n")})
 	}
+}
+
+// Expect follows Add for a statement that is about to be sent. It serves only an Early announcement.
+func (c *Change) Expect(st *effects.Statement, uses *effects.Footprint) {
+	if st.Changes != nil && st.Flags&effects.Schema != 0 && uses.Query != nil {
+		c.expected = c.expected.Add(uses.Along(*st.Changes))
+	}
+}
+
+// AsksPlaces returns, once, the argument with which the backend is to be asked for the objects' schemas, or their namesakes would be in doubt.
+func (c *Change) AsksPlaces(db *Copy) []byte {
+	if c.askedPlaces || c.untold || !db.analyzer.TellsChanges() || !db.analyzer.HasNamesakes(&c.changes) {
+		return nil
+	}
+	c.askedPlaces = true
+	return c.changes.PlacesArgument()
+}
+
+// GotPlaces takes its answer.
+func (c *Change) GotPlaces(db *Copy, answer []byte) {
+	c.placed = db.analyzer.Placed(c.changes, answer).In
 }
 
 // Affects reports whether q depends on what the statements are known to change.
@@ -82,7 +107,11 @@ func (c *Change) Announce(db *Copy, early bool, newID func() string) (known bool
 		all.announcements = append(all.announcements, c.announcement)
 	}
 	a := c.announcement
-	a.Changes, a.Early = c.changes, early
+	if a.Changes, a.Early = c.changes, early; early {
+		a.Changes.In = c.expected.In
+	} else {
+		a.Changes.In = c.placed
+	}
 	if a.epoch == all.proxy.Epoch() && reflect.DeepEqual(a.known, a.SchemaChange) {
 		return true
 	}
@@ -129,6 +158,7 @@ func (c *Change) OwesEnd(stands bool) bool {
 // End forgets the changes, and returns what is to be published of them.
 func (c *Change) End() control.SchemaChange {
 	change := control.SchemaChange{Changes: c.changes}
+	change.Changes.In = c.placed
 	if change.Changes.All = change.Changes.All || c.untold; c.announcement != nil {
 		change.ID = c.announcement.ID
 	}

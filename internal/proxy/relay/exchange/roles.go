@@ -45,6 +45,7 @@ const (
 	OutputSetting
 	SignOfLife
 	ChangedNames
+	ChangedPlaces
 	SequencesCleared
 	PortalClosed
 	StatementClosed

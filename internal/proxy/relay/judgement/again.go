@@ -14,11 +14,11 @@ import (
 
 // FirstOutdated brings the analyses that still hold up to date, and returns the first that does not, or nil. early says that more
 // statements are to come before the check. steered reports whether the session now finds objects that an analysis has left out.
-func (j *Attempt) FirstOutdated(db *catalog.Copy, early bool, steered func(*effects.Query) bool) *Relied {
+func (j *Attempt) FirstOutdated(db *catalog.Copy, early bool, steered func(*effects.Query, []byte) bool) *Relied {
 	for i, version := 0, db.Analyzer().Version(); i < len(j.relied); i++ {
 		on := &j.relied[i]
 		// A cursor's code, or a deferred trigger, goes by the path of a later moment.
-		if steered(on.query) && on.query.RunsCode() || on.version != version && on.Changed(db) {
+		if steered(on.query, on.text) && on.query.RunsCode() || on.version != version && on.Changed(db) {
 			return on
 		}
 		on.version, on.fresh = version, on.fresh && early
@@ -28,7 +28,7 @@ func (j *Attempt) FirstOutdated(db *catalog.Copy, early bool, steered func(*effe
 
 // Replace takes the new analysis for that one, and returns the old.
 func (on *Relied) Replace(q *effects.Query, db *catalog.Copy) (was Relied) {
-	was, *on = *on, Relied{query: q, text: on.text, version: db.Analyzer().Version(), fresh: on.fresh}
+	was, *on = *on, Relied{query: q, text: on.text, seeker: on.seeker, version: db.Analyzer().Version(), fresh: on.fresh}
 	return was
 }
 

@@ -6,7 +6,7 @@
 // again when it has run, if anything that it rests on has changed or may have.
 //
 // Nothing waits for another session's change to commit, which could deadlock. While one is
-// announced, the statements that depend on it have the agent read the objects, before and after.
+// announced, the statements that may use its objects have the agent read those, before and after.
 package judgement
 
 import (
@@ -49,6 +49,7 @@ type Attempt struct {
 type Relied struct {
 	query   *effects.Query
 	text    []byte
+	seeker  effects.Seeker // nil once its session may have gone on to other search paths
 	version effects.Version
 	fresh   bool // it has been sent since it was last judged again
 
@@ -120,14 +121,26 @@ func (on Relied) Text() []byte { return on.text }
 // Fresh reports whether it has been sent since it was last judged again.
 func (on Relied) Fresh() bool { return on.fresh }
 
-// Changed reports whether something that it rests on has changed since.
+// Footprint is the objects that it may use in its session.
+func (on Relied) Footprint(db *catalog.Copy) effects.Footprint {
+	return db.Analyzer().Footprint(on.query, on.text, on.seeker)
+}
+
+// anyUses reports whether something holds for the footprint of one of them.
+func (j *Attempt) anyUses(db *catalog.Copy, holds func(Relied, effects.Footprint) bool) bool {
+	return slices.ContainsFunc(j.relied, func(on Relied) bool { return holds(on, on.Footprint(db)) })
+}
+
+// Changed reports whether one of those has changed since.
 func (on Relied) Changed(db *catalog.Copy) bool {
-	return db.Analyzer().ChangedSince(on.query, on.version)
+	uses := on.Footprint(db)
+	return uses.ChangedSince(on.version)
 }
 
 // MayHaveChanged also counts a change that is under way.
 func (on Relied) MayHaveChanged(db *catalog.Copy) bool {
-	return !db.Changing().Empty() && on.query.DependsOn(db.Changing()) || on.Changed(db)
+	uses := on.Footprint(db)
+	return uses.Meets(db.Changing()) || uses.ChangedSince(on.version)
 }
 
 // InDoubt reports that of any statement that has yet to be judged again.

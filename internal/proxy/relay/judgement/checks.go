@@ -1,8 +1,6 @@
 package judgement
 
 import (
-	"slices"
-
 	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/schemawatch"
@@ -82,9 +80,10 @@ func (j *Attempt) OwesDomains() bool { return j.owesDomains }
 func (j *Attempt) DomainsChecked() { j.owesDomains = false }
 
 // AppendDomains appends those domains.
-func (j *Attempt) AppendDomains(domains []effects.Domain, a *effects.Analyzer) []effects.Domain {
+func (j *Attempt) AppendDomains(domains []effects.Domain, db *catalog.Copy) []effects.Domain {
 	for _, on := range j.relied {
-		domains = a.AppendDomains(domains, on.query)
+		uses := on.Footprint(db)
+		domains = uses.AppendDomains(domains)
 	}
 	return domains
 }
@@ -100,8 +99,8 @@ func (j *Attempt) CheckAgain(checks *Checks) { j.check, j.unchecked = checks.Nex
 // Vouched reports whether the attempt's analyses hold, as far as the backend has been checked.
 func (j *Attempt) Vouched(db *catalog.Copy, checks *Checks) bool {
 	needed, known := checks.Needed()
-	return known && !slices.ContainsFunc(j.relied, func(on Relied) bool {
-		return !db.Refreshes().Cover(on.query, needed) || db.NeedsWholePass(on.query, needed) || on.Changed(db)
+	return known && !j.anyUses(db, func(on Relied, uses effects.Footprint) bool {
+		return !db.Refreshes().Cover(&uses, needed) || db.NeedsWholePass(on.query, needed) || uses.ChangedSince(on.version)
 	})
 }
 
@@ -157,7 +156,7 @@ var (
 func (j *Attempt) Overtaken(db *catalog.Copy, checks *Checks, then schemawatch.State, plansLate bool) bool {
 	inDoubt := plansLate && j.check != 0 && checks.Invalidated(j.check)
 	needed, _ := checks.Needed()
-	return inDoubt && checks.AwaitsPrimary() || j.Any(func(q *effects.Query) bool {
-		return then.Outdated(db.Analyzer(), q) || inDoubt && !db.Refreshes().CoverAll(needed) && q.ComputesNames()
+	return inDoubt && checks.AwaitsPrimary() || j.anyUses(db, func(_ Relied, uses effects.Footprint) bool {
+		return then.Outdated(&uses) || inDoubt && !db.Refreshes().CoverAll(needed) && uses.ComputesNames()
 	})
 }

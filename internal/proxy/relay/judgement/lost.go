@@ -47,7 +47,7 @@ func Inherit(texts []string, look schemawatch.Refresh, lexing effects.Lexing) *L
 func (l *Lost) Detach() {
 	l.relied = slices.Clone(l.relied)
 	for i, on := range l.relied {
-		l.relied[i].text = bytes.Clone(on.text)
+		l.relied[i].text, l.relied[i].seeker = bytes.Clone(on.text), nil
 	}
 }
 

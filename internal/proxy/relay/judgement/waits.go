@@ -31,21 +31,22 @@ type Situation struct {
 
 // Weigh comes before a statement is sent, and reports whether the attempt now relies on its analysis. If there is a reason
 // to doubt that, it asks for the refresh that Before returns, and says where the statement may not run.
-func (j *Attempt) Weigh(q *effects.Query, text []byte, db *catalog.Copy, at *Situation, avoid *placing.Avoidance) bool {
+func (j *Attempt) Weigh(q *effects.Query, text []byte, seeker effects.Seeker, db *catalog.Copy, at *Situation, avoid *placing.Avoidance) bool {
 	if at.Place != j.refreshFor {
 		j.refresh, j.refreshFor = 0, at.Place
 	}
 	if !q.UsesCatalog() || !db.Loaded() {
 		return false
 	}
-	j.rely(Relied{query: q, text: text, version: db.Analyzer().Version(), fresh: true}, at.Started, at.Forgets)
-	if !db.Coming().Empty() && !at.Shared && q.DependsOn(db.Coming()) {
+	j.rely(Relied{query: q, text: text, seeker: seeker, version: db.Analyzer().Version(), fresh: true}, at.Started, at.Forgets)
+	uses := db.Analyzer().Footprint(q, text, seeker)
+	if !at.Shared && uses.Meets(db.Coming()) {
 		if j.stale = true; !at.Surveyed {
 			avoid.Note(placing.ChangeComing)
 		}
 	}
 	var doubted effects.Changes
-	if !db.Changing().Empty() && q.DependsOn(db.Changing()) {
+	if uses.Meets(db.Changing()) {
 		if doubted, j.stale = *db.Changing(), !at.Shared; !at.Surveyed && !at.Started {
 			avoid.Note(placing.ChangeUnderWay) // so it has a marker, and the backend to itself
 		}
@@ -57,7 +58,7 @@ func (j *Attempt) Weigh(q *effects.Query, text []byte, db *catalog.Copy, at *Sit
 	if at.Seated && !at.Replica && !at.Block && j.runsCode(q) {
 		avoid.Note(placing.MayWrite)
 	}
-	if !at.Surveyed && db.OnReplicas().Outdated(db.Analyzer(), q) {
+	if !at.Surveyed && db.OnReplicas().Outdated(&uses) {
 		avoid.Note(placing.ReplicasOutdated)
 	}
 	if j.refresh != 0 || at.Unnamed {
@@ -71,7 +72,7 @@ func (j *Attempt) Weigh(q *effects.Query, text []byte, db *catalog.Copy, at *Sit
 	// And no check tells in time that a type has changed while there was no agent, or no event trigger.
 	if (db.Partial() || !db.Whole() && !doubted.Empty()) && (at.Recovered && (at.Unmarked || j.runsCode(q)) || q.Declares()) ||
 		db.Analyzer().Untriggered() && q.Declares() || db.Analyzer().NeedsLookAtTypes(q) || q.RestsOnRights() {
-		doubted = doubted.Add(effects.Changes{Names: q.Names()})
+		doubted = doubted.Add(uses.Objects())
 	}
 	if !doubted.Empty() {
 		j.refresh = db.Refreshes().Request(doubted)
@@ -92,7 +93,7 @@ func (j *Attempt) AlsoAwait(refresh schemawatch.Refresh) {
 
 // Ran comes when all that was sent has been answered. over says that its transaction has ended, and stands that it has not failed.
 func (j *Attempt) Ran(db *catalog.Copy, over, stands bool) {
-	if j.refreshAfter == 0 && !db.Changing().Empty() && j.Any(func(q *effects.Query) bool { return q.DependsOn(db.Changing()) }) {
+	if j.refreshAfter == 0 && !db.Changing().Empty() && j.anyUses(db, func(_ Relied, uses effects.Footprint) bool { return uses.Meets(db.Changing()) }) {
 		j.refreshAfter = db.Refreshes().Request(*db.Changing())
 	}
 	if j.owesRefresh && over { // until then it may have locked a catalog
@@ -105,7 +106,8 @@ func (j *Attempt) Ran(db *catalog.Copy, over, stands bool) {
 // NeedRefresh has the attempt wait for a refresh, unless its names are known as they were at that one or later. It is asked again afterwards.
 func (j *Attempt) NeedRefresh(db *catalog.Copy, earliest schemawatch.Refresh) {
 	for _, on := range j.relied {
-		needed := db.Refreshes().Needed(on.query, earliest)
+		uses := on.Footprint(db)
+		needed := db.Refreshes().Needed(&uses, earliest)
 		if needed == 0 && db.NeedsWholePass(on.query, earliest) {
 			needed = db.Refreshes().Request(effects.Changes{All: true})
 		}

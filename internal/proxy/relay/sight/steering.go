@@ -23,6 +23,7 @@ const DefaultPath, DefaultPathHash = `"$user", public`, 7463518782477527009
 // Steering is where the attempt's statements may have led the search path.
 type Steering struct {
 	spelt    string // see effects.Analyzer.Along
+	defined  string // the words of its DDL, which can bring an object onto the path
 	anywhere bool
 	becomes  bool // it may have taken on a role
 	resets   bool // the path may be the login's again
@@ -47,13 +48,18 @@ func (p *Steering) Note(t *outline.Txn, lexing effects.Lexing, stmts []effects.S
 			continue
 		}
 		p.Note(t, lexing, t.Executes(st), nil, false)
-		steers, spelt := st.Steering()
+		steers, spelt := st.SteersByText()
 		if !steers && !st.Splices {
 			continue
 		}
-		if !spelt || !inSight || st.Splices || len(p.spelt)+len(t.Source.Running())+len(bind) > longest {
+		if !spelt || !inSight || st.Splices || len(p.spelt)+len(p.defined)+len(t.Source.Running())+len(bind) > longest {
 			p.anywhere = true
 			return
+		}
+		if _, plainly := st.Steering(); !plainly { // it is DDL
+			p.anywhere = len(st.Sets) > 0 || st.Flags&effects.ResetsAll != 0
+			p.defined = withWords(p.defined, " "+effects.Spelling(t.Source.Running(), lexing))
+			continue
 		}
 		if words == "" {
 			words = " " + effects.Spelling(t.Source.Running(), lexing)
@@ -68,13 +74,19 @@ func (p *Steering) Note(t *outline.Txn, lexing effects.Lexing, stmts []effects.S
 			}
 		}
 	}
-	if words != "" && !strings.Contains(p.spelt+" ", words+" ") {
-		p.spelt += words
+	p.spelt = withWords(p.spelt, words)
+}
+
+func withWords(all, more string) string {
+	if more == "" || strings.Contains(all+" ", more+" ") {
+		return all
 	}
+	return all + more
 }
 
 // Words returns those by which the session's next statement is analysed. hash stands for the server's own search path.
-func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64) string {
+// No catalog shows what the attempt's DDL has put on the path. But a footprint needs only the schemas from which that came.
+func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64, forFootprint bool) string {
 	if p.typed {
 		return ""
 	}
@@ -85,7 +97,7 @@ func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64) string
 		fromLogin, known = t.Analyzer.ServerPath(hash)
 	}
 	user, renamed := logins.User()
-	words := []string{effects.LoggedIn(logins.RoleOID()), user, renamed, fromLogin, t.Standing("search_path"), p.spelt}
+	words := []string{effects.LoggedIn(logins.RoleOID()), user, renamed, fromLogin, t.Standing("search_path"), p.spelt, p.defined}
 	otherRole := slices.ContainsFunc(outline.Identity[:], t.Settings.Has)
 	if otherRole || t.Delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
@@ -94,7 +106,7 @@ func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64) string
 	if otherRole = otherRole || p.becomes || loginRole != "" && loginRole != "none"; otherRole {
 		words = append(words, effects.OtherRole)
 	}
-	if !known || p.anywhere || p.spelt == "" && t.Delta.Touches(effects.Steers) || otherRole && p.mayFollowUser(t, fromLogin) {
+	if !known || p.anywhere || p.defined != "" && !forFootprint || p.spelt == "" && t.Delta.Touches(effects.Steers) || otherRole && p.mayFollowUser(t, fromLogin) {
 		words = append(words[:1], effects.Anywhere)
 	}
 	for _, name := range outline.Identity {
@@ -133,7 +145,7 @@ func MaySteer(stmts []effects.Statement) bool {
 
 // MayNameTemporary reports whether the path may have come to name the temporary schema.
 func (p *Steering) MayNameTemporary() bool {
-	return p.anywhere || strings.Contains(strings.ToLower(p.spelt), "pg_temp")
+	return p.anywhere || p.defined != "" || strings.Contains(strings.ToLower(p.spelt), "pg_temp")
 }
 
 // LeadsTo reports whether a search path may lead the session to a schema.
