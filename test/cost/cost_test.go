@@ -136,6 +136,9 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 }
 
 func (k kind) run(t *testing.T, client *pgtest.Client, key int, first bool) {
+	if k.reset != "" {
+		client.Exec(t, k.reset)
+	}
 	for i, sql := range k.statements {
 		step := fmt.Sprint("Call s", i)
 		if strings.Contains(sql, "$1") {
@@ -144,8 +147,14 @@ func (k kind) run(t *testing.T, client *pgtest.Client, key int, first bool) {
 		if first {
 			step = fmt.Sprintf("Parse s%d %s | %s", i, sql, step)
 		}
-		_, err := client.Must(step + " | Sync")
-		testkit.Must(t, err)
+		requests := k.requests
+		if requests == nil {
+			requests = []string{step + " | Sync"}
+		}
+		for _, request := range requests {
+			_, err := client.Must(strings.NewReplacer("SQL", sql, "KEY", strconv.Itoa(key)).Replace(request))
+			testkit.Must(t, err)
+		}
 	}
 }
 

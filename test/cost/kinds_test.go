@@ -6,6 +6,8 @@ package cost
 
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
+	"Npgsql's reset":   {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},
+	"asyncpg's reset":  {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"point read":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"function read":    {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"single write":     {added: 2, packets: 2, rounds: 1},
@@ -64,9 +66,13 @@ type kind struct {
 	name       string
 	statements []string
 	startup    map[string]string
+	reset      string   // a Query that a pool sends first
+	requests   []string // for each statement, if it is not prepared once
 }
 
 var kinds = []kind{
+	{name: "Npgsql's reset", reset: "DISCARD ALL", requests: []string{"Run SQL <- KEY | Sync"}, statements: []string{"select balance from accounts where id = $1"}},
+	{name: "asyncpg's reset", reset: "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;", statements: []string{"select balance from accounts where id = $1"}},
 	{name: "point read", statements: []string{"select balance from accounts where id = $1"}},
 	{name: "function read", statements: []string{"select balance($1)"}},
 	{name: "single write", statements: []string{"update accounts set balance = balance + 1 where id = $1"}},

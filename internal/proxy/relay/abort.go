@@ -144,7 +144,7 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.started || s.pin == 0 {
 		s.abandon()
 	}
-	ran, resets := w.started || w.history.Recovered() || w.journal.Verifying(), w.onlyResets()
+	ran := w.started || w.history.Recovered() || w.journal.Verifying()
 	if ran {
 		s.statements.Undo(0)
 		s.statements.Redo(w.frozen.Known())
@@ -175,7 +175,6 @@ func (s *Session) failFrozen(e *wire.Error) {
 		w.lost.FailAsServer()
 	}
 	switch {
-	case resets && s.resetsInPlaceOf(e):
 	case owed, asServer, !w.HasBlock() && (!ran || w.Script.Active() || w.Skips()):
 		s.raise(e)
 	case !w.HasBlock():

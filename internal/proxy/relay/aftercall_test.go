@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
-	"holdfast/internal/proxy/relay/script"
 )
 
 // shortages each leave the relay without a server for a request.
@@ -25,12 +24,14 @@ func TestAPoolsResetIsNeverRefusedForWantOfAServer(t *testing.T) {
 			want, tenant string
 		}{
 			{simpleQuery(reset), "ok ok ok ok I", ""},
+			{simpleQuery("DISCARD ALL"), "ok I", ""},
+			{slices.Concat(extendedRun("DISCARD ALL"), syncMessage), "ok I", ""},
 			{simpleQuery(reset + insertRow), code + " I", "a"},
 			{slices.Concat(extendedRun(insertRow), simpleQuery(reset), syncMessage), code + " I", "a"},
 		} {
 			w := newSimulation(t, 1, 1)
 			c := w.newClient()
-			c.knows(reset, reset+insertRow)
+			c.knows(reset, reset+insertRow, "DISCARD ALL")
 			c.s.settings.Set("search_path", "a")
 			begin(w)
 			c.s.Receive(test.request)
@@ -51,21 +52,6 @@ func TestALoneDeallocateNeedsNoServer(t *testing.T) {
 		begin(w)
 		w.want(code, c.exchange(runs("DEALLOCATE s")), "12CZ")
 		w.want("a second", c.exchange(runs("DEALLOCATE s")), "12E26000Z")
-	}
-}
-
-func TestAPoolsResetOutlivesItsBackendAtAnyLevel(t *testing.T) {
-	for name, lose := range losses {
-		w := newSimulation(t, 1, 2)
-		c := w.newClient().keep()
-		c.knows(script.PoolReset)
-		c.s.settings.Set("default_transaction_isolation", "serializable")
-		c.s.eager.Outdate()
-		for c.s.Receive(simpleQuery(script.PoolReset)); !c.s.w.executed; {
-			w.turn(0.01)
-		}
-		lose(c)
-		w.want(name, c.outcome(), "ok ok ok ok I")
 	}
 }
 

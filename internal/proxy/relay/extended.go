@@ -40,7 +40,7 @@ func (s *Session) parse(msg []byte) {
 	}
 	s.w.steering.NoteTypes(body.Rest)
 	q := s.analyze(text)
-	if q == nil {
+	if q == nil || answersReset(s, q) {
 		return
 	}
 	s.notePrepared(q, text, len(msg))
@@ -130,7 +130,7 @@ func (s *Session) bind(msg []byte) {
 		return
 	}
 	st, q := s.lookup(name)
-	if st == nil || s.repeatsLoss(q, q.Statements) {
+	if st == nil || answersReset(s, q) || s.repeatsLoss(q, q.Statements) {
 		return
 	}
 	values := exchange.Parameters(msg)

@@ -37,9 +37,7 @@ func (s *Session) refuse(e *wire.Error) {
 		if s.pin == 0 {
 			s.release()
 		}
-		if !w.onlyResets() || !s.resetsInPlaceOf(e) {
-			s.raise(e)
-		}
+		s.raise(e)
 	case s.caughtUp():
 		s.sendRefusal(e)
 	}

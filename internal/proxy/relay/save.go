@@ -171,7 +171,7 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 		known, p.Owed = w.placeAfterLoss(known, p.Owed)
 		live, start, portals = &known, &w.checkpoint, &w.startPortal
 	}
-	restarts := (portals.Empty() || portals.Unnamed().Done()) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "" || w.onlyResets())
+	restarts := (portals.Empty() || portals.Unnamed().Done()) && (!p.Ran || !w.journal.Told() && w.basis.Bar(w.asRun()) == "")
 	p.NotePlaces(live, start, len(w.journal.In), restarts)
 	if w.started {
 		s.noteOutcome(&p.End, live)

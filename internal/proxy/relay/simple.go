@@ -35,7 +35,7 @@ func (s *Session) runScript() {
 		}
 	case c.Next() >= len(c.Query().Statements):
 		s.endScript()
-	case !s.assignLocally():
+	case !answersReset(s, c.Query()) && !s.assignLocally():
 		s.runPiece()
 	}
 }

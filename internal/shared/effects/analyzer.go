@@ -225,7 +225,9 @@ func (a *analysis) parsedStatement(s sqltext.Scanner, reads *[]int) (_ Statement
 	if !w.run(newSource(s, a.catalog, reads)) {
 		return Statement{}, false
 	}
-	return w.finish(), true
+	st := w.finish()
+	st.Frees = freedBy(&st, s)
+	return st, true
 }
 
 // ordinalsOf turns the places of string constants into their ordinals, keeping

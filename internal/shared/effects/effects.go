@@ -140,6 +140,7 @@ type Setting struct {
 // Statement is what one statement can do. It is immutable.
 type Statement struct {
 	Kind          Kind
+	Frees         Frees // if it frees these parts of its session, and does nothing else
 	Flags         Flags
 	Traits        Traits
 	Name          string

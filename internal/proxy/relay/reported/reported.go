@@ -57,18 +57,3 @@ func Apply(params *session.Parameters, reports []byte) *session.Parameters {
 		return nil
 	})
 }
-
-// ResetAll is RESET ALL without a backend. It returns the session's settings after it, which keep its roles, and what would be reported.
-func ResetAll(has, startup *session.Settings, params, greeted *session.Parameters) (session.Settings, *session.Parameters) {
-	settings := startup.Only(func(name string) bool { return !session.Identity(name) })
-	for name, value := range has.All() {
-		if session.Identity(name) {
-			settings.Set(name, value)
-		}
-	}
-	return settings, params.Restored(greeted, func(name string) bool {
-		old, had := has.Get(name)
-		value, has := settings.Get(name)
-		return had != has || old != value
-	})
-}

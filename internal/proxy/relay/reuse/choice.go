@@ -16,7 +16,7 @@ func (c *Choice) is(hash uint64) bool { return c.hash == hash && hash != Unknown
 
 // Note adds what a session has run under.
 func (c *Choice) Note(u *User, hash uint64) {
-	if c.hash == 0 {
+	if u.leftTraces = true; c.hash == 0 {
 		*c = Choice{hash, u}
 	}
 	if c.only != u {

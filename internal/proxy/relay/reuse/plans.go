@@ -233,6 +233,7 @@ func (b *Backend) ReviewPlans(now effects.Version, checks *schemawatch.Checks) {
 
 // PlanFor follows a discard after which the session may plan anything, unfollowed.
 func (b *Backend) PlanFor(u *User) {
+	u.leftTraces = true
 	for of := range b.plans.under {
 		b.plans.under[of] = Choice{UnknownChoice, u}
 	}

@@ -76,6 +76,7 @@ type User struct {
 	hasTempSchema bool // it may have made one
 	compilesAnew  bool // its next transaction takes no function that another session has compiled
 	pinnedBefore  bool // see wouldLikeFresh
+	leftTraces    bool // a backend may have its plans, or be soiled by it
 }
 
 // Class is what has been learnt from the sessions that share a pool.

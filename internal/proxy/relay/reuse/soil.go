@@ -10,7 +10,8 @@ import "holdfast/internal/shared/effects"
 func (b *Backend) NoteSoil(r *Request, st *effects.Statement, madeAnything bool) {
 	unseen := r.Source.Unseen(st)
 	if st.Traits&effects.Unread != 0 || st.RunsCode && r.mayLeaveMore(st) || unseen || st.Flags&(effects.Holds|effects.Opaque) != 0 {
-		b.soiledBy, b.ranUnseen = r.User, b.ranUnseen || unseen && r.Unbounded(st)
+		b.Soil(r.User)
+		b.ranUnseen = b.ranUnseen || unseen && r.Unbounded(st)
 	}
 	b.noteTemporary(r, st, madeAnything)
 }
@@ -41,10 +42,13 @@ func (b *Backend) NoteUse(by *User, now effects.Version) {
 var somebody = new(User)
 
 // Soil notes that a session may have left more on the backend than is read back.
-func (b *Backend) Soil(by *User) { b.soiledBy = by }
+func (b *Backend) Soil(by *User) { b.soiledBy, by.leftTraces = by, true }
 
 // SoilStatements is Soil for one that may also have left prepared statements.
-func (b *Backend) SoilStatements(by *User) { b.soiledBy, b.ranUnseen = by, true }
+func (b *Backend) SoilStatements(by *User) {
+	b.Soil(by)
+	b.ranUnseen = true
+}
 
 // LeftUnjudged follows a session that has left before its statements were vouched for.
 func (b *Backend) LeftUnjudged() { b.soiledBy = somebody }
@@ -54,7 +58,7 @@ func (b *Backend) WasLeftUnjudged() bool { return b.soiledBy == somebody }
 
 // HandOver gives a session a backend on which the proxy's own has acted for it.
 func (b *Backend) HandOver(from, to *User) {
-	if b.soiledBy = to; b.use.only == from {
+	if b.Soil(to); b.use.only == from {
 		b.use.only = to
 	}
 }

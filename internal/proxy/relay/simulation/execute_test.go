@@ -193,6 +193,8 @@ func (s *server) run(what shape, n int) bool {
 		return s.wait(func() bool { st.by.excusedAt = w.now; return w.now >= until })
 	case readMany, copyOut:
 		return s.sendMany(st)
+	case freeAdvisory:
+		s.row([]byte{})
 	case tryContested, freeContested:
 		s.contend(st, what)
 	case mistake:

@@ -171,7 +171,7 @@ func (c *client) notified(msg []byte) {
 
 func (c *client) completed(x *exchange, tag string) {
 	st := c.current(x)
-	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, tryContested: 1, freeContested: 1, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
+	rows := map[shape]int{readMany: st.chunks, copyOut: st.chunks, tryContested: 1, freeContested: 1, freeAdvisory: 1, readState: 1, readRow: 1, drawID: 1, call: 1}[st.shape]
 	tidies := slices.Contains([]shape{rollback, savepoint, rollbackTo, release}, st.shape) // a lost block takes these
 	switch {
 	case c.misnamed && !tidies: // the name is judged again after them
