@@ -39,6 +39,7 @@ const (
 type catalogs struct {
 	term    *term
 	copies  *copies // or nil
+	trail   Trail   // likewise
 	reading chan struct{}
 	mu      sync.Mutex
 	watches map[string]*watch
@@ -66,6 +67,7 @@ type watch struct {
 	unseen        bool       // since the last of any kind
 	invalidations uint64     // counts the polls that found it so
 	early         []string   // the names that were read before the store was whole
+	tracing       tracing
 	passedAt      time.Time
 	passTook      time.Duration
 
@@ -84,6 +86,9 @@ type announcement struct {
 
 func newCatalogs(t *term) *catalogs {
 	c := &catalogs{term: t, copies: t.endCopies(), reading: make(chan struct{}, firstReadings), watches: map[string]*watch{}, gone: map[string]bool{}}
+	if db, able := t.db.(Trailing); able {
+		c.trail = db.Trail()
+	}
 	if db, able := t.db.(Triggered); able {
 		go c.tendTriggers(db)
 		go c.announceDirectDDL(db)
@@ -177,7 +182,7 @@ func (w *watch) look(ctx context.Context, l control.Look) (reply control.Looked,
 	return reply, err
 }
 
-// lookNow costs one poll if the catalog has not had an invalidation, and nothing has been announced.
+// lookNow reads only what has changed, if the trail tells that.
 func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) {
 	var at, doubted effects.Changes
 	all, named := false, true // every look has names
@@ -187,11 +192,16 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	}
 	w.work.Lock()
 	defer w.work.Unlock()
+	if !all {
+		if done, err := w.catchUp(false); done || err != nil {
+			return control.Looked{All: true, Invalidations: w.invalidations}, err
+		}
+	}
 	store := w.store.Load()
 	if small := store.Whole() && store.Len() <= smallCatalog; !all && (named && w.migrating() || !small && w.migratedLately()) {
 		w.noteInvalidated() // a poll would most likely say so, and takes longer than the reading
 	} else if err = w.poll(); err == nil && w.invalidated && (all || small) {
-		err, at = w.read(store, effects.Changes{All: true}), effects.Changes{}
+		err, at = w.readAndTrace(store), effects.Changes{}
 	}
 	// Only a full pass vouches for every name. A quick one misses what has left no new row.
 	if reply = (control.Looked{All: store.Whole() && !w.invalidated, Invalidations: w.invalidations}); !reply.All {
@@ -268,6 +278,7 @@ func (w *watch) readWhole() error {
 	w.work.Lock()
 	err := w.poll()
 	w.invalidated, w.unseen = false, false // the reading will have all that
+	passed := w.beginTracing()
 	w.work.Unlock()
 	if err != nil {
 		return err
@@ -284,11 +295,12 @@ func (w *watch) readWhole() error {
 	case err != nil:
 		return err
 	case w.invalidated || store.Len() <= smallCatalog:
-		return w.read(store, effects.Changes{All: true})
+		return w.readAndTrace(store)
 	case len(w.early) > 0:
 		return w.read(store, effects.Changes{Names: slices.Compact(slices.Sorted(slices.Values(w.early)))})
 	}
 	w.store.Store(store)
+	passed()
 	w.publish(func() {})
 	return nil
 }
@@ -366,6 +378,9 @@ func (w *watch) tend(rested *time.Time) (pause time.Duration, err error) {
 	began := time.Now()
 	err = w.poll()
 	pause = max(pollInterval, min(pollDuty*time.Since(began), longestRest))
+	if err == nil {
+		err = w.followTrail()
+	}
 	switch sinceFull := began.Sub(w.passedAt); {
 	case err != nil:
 	case w.unseen && !began.Before(*rested):
