@@ -19,7 +19,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{rules, "s.w.reads.SameCatalog(db.Changes()) && ", "", byServers + "names"},
 		{block, "min(d, limit/200)", "d", byServers + "timeouts"},
 		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
-		{delegate, "s.w.delegate == nil || s.primaryShowsEnough()", "true", "./internal/proxy/relay/simulation TestABlockSeesOnThePrimary"},
+		{"proxy/relay/enter.go", "w.delegate != nil && !s.take(s.checkVisible()) || ", "", "./internal/proxy/relay/simulation TestABlockSeesOnThePrimary"},
 		{"proxy/relay/proof/visible.go", "floor: s.floor,", "floor: 1,", bySimulation},
 		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
 		{errand, "at == Done && !isWholeResult(e.reply) || ", "", byServers + "replies"},

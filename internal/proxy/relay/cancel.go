@@ -54,7 +54,7 @@ func (s *Session) cancel() {
 	s.kept.Touch()
 	switch w.cancel.TakeUp(); {
 	case w.wait == flow.ForDelegate:
-		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
+		w.cancel.PutOff(w.clock.Began()) // see checkCancel
 		w.delegate.GiveUp()
 	case w.wait == flow.ForNews: // it comes too late
 	case w.wait == flow.ForVerdict, w.started && !w.plan.Read() && w.journal.Verifying():
@@ -81,7 +81,7 @@ func (s *Session) cancel() {
 		s.listening.DropUnheard()
 		s.wakeToRefuse(failure.Canceled)
 	case w.wait != flow.ForInput:
-		w.cancel.PutOff(w.clock.Began()) // see stoppedByCancel
+		w.cancel.PutOff(w.clock.Began()) // see checkCancel
 	}
 }
 
@@ -103,17 +103,16 @@ func (w *work) cancelled() bool {
 	return w.cancel.Asked(w.clock.Began())
 }
 
-// stoppedByCancel refuses a statement that was cancelled while it waited to be sent, and reports whether it was.
-func (s *Session) stoppedByCancel() bool {
-	w := s.w
+// checkCancel refuses a statement that was cancelled while it waited to be sent.
+func (w *work) checkCancel() flow.Step {
 	if w.clock.Began() == 0 || !w.cancel.Owed(w.clock.Began()) && (!w.started || !w.missedSignal()) || w.journal.Verifying() || w.started && (w.plan.Read() || w.seat != placing.Alone) {
-		return false
+		return flow.Step{}
 	}
-	if s.caughtUp() {
-		w.cancel.TakeUp()
-		s.refuse(failure.Canceled)
+	if w.flight.Pending() > 0 {
+		return flow.WaitUntil(flow.ForReplies)
 	}
-	return true
+	w.cancel.TakeUp()
+	return flow.RefuseWith(failure.Canceled)
 }
 
 // signal cancels the backend's statement, unless that is a commit.

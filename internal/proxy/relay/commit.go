@@ -64,10 +64,13 @@ type ending struct {
 //  6. A cancel on its way must land before the triggers and the marker, where it would cut the wait for the standbys short.
 //  7. Deferred triggers are last, since no code of the client's may run between them and the marker.
 func (s *Session) commit(st *effects.Statement) bool {
-	if !s.copiedCursor() {
-		return false
-	}
 	w := s.w
+	if c := w.holdings.cursor; c.Open() {
+		if !s.take(w.checkCursorCopy()) {
+			return false
+		}
+		s.sendClose('P', c.Name(), exchange.Closing)
+	}
 	commits := (st == nil || st.Kind == effects.Commit) && w.Status() != wire.Failed
 	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&commit.Markable != 0)
 	if w.Status() != wire.Failed {
@@ -75,7 +78,14 @@ func (s *Session) commit(st *effects.Statement) bool {
 			w.putBack.PutBack(s.carrying())
 		}
 	}
-	if commits && !s.droppedEarlyNews() || marked && !s.stillListens() {
+	if commits && s.listening.IsNew() && w.delta.Any(session.Listened) {
+		// A session's first LISTEN counts from its commit. One that was listening already gets what has come on its new channels too, as from a server.
+		if !s.take(w.checkNewsAhead(nil)) {
+			return false
+		}
+		s.listening.DropEarly()
+	}
+	if marked && !s.take(s.checkListener()) {
 		return false
 	}
 	// A replay must have matched, the lease must be live, and no row may be half passed on.
@@ -85,10 +95,10 @@ func (s *Session) commit(st *effects.Statement) bool {
 	if !s.take(flow.If(commits && !w.plan.Read() && s.yieldsToReplays(nil), flow.WaitAtGate)) { // a new epoch begins with the fleet's replays
 		return false
 	}
-	if w.Status() != wire.Failed && !s.knowsWhatItMade() || marked && !s.heardWhatItLeaves() {
+	if w.Status() != wire.Failed && !s.take(s.askWhatItMade()) || marked && !s.take(w.checkLeftovers()) {
 		return false
 	}
-	if !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.mayExposeCommit()) {
+	if !s.checkedForCommit(commits) || commits && (!s.mayCommitSchema() || !s.take(w.checkCommitExposure(s.class.db.Analyzer()))) {
 		return false
 	}
 	if s.backend.cancels > 0 { // one that landed in the commit would cut its wait short

@@ -31,28 +31,13 @@ func (s *Session) copyCursor(stmts []effects.Statement, text []byte) {
 	c.Read((*sender)(s))
 }
 
-// copiedCursor comes before the commit. If it returns false, the session is waiting or starts over.
-func (s *Session) copiedCursor() bool {
-	w, c := s.w, s.w.holdings.cursor
-	if !c.Open() {
-		return true
+// checkCursorCopy comes before the commit, which closes a cursor that has been copied whole.
+func (w *work) checkCursorCopy() flow.Step {
+	if w.flight.Pending() > 0 {
+		return flow.WaitUntil(flow.ForReplies)
 	}
-	if !s.caughtUp() {
-		return false
-	}
-	if w.ruleOut(effects.Holds | effects.Acquires | effects.ForceMarker); !c.Finish() {
-		s.declareAgain()
-		return false
-	}
-	s.sendClose('P', c.Name(), exchange.Closing)
-	return true
-}
-
-// declareAgain leaves the cursor to the backend.
-func (s *Session) declareAgain() {
-	s.r.cursors.Refuse(s.w.holdings.cursor)
-	s.w.cursorUnfit = true
-	s.rerun()
+	w.ruleOut(effects.Holds | effects.Acquires | effects.ForceMarker)
+	return flow.If(!w.holdings.cursor.Finish(), flow.RestartWithCursor)
 }
 
 // returnsCursors reports whether statements need the session's cursors on its backend. A rollback would close those

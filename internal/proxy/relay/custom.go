@@ -175,34 +175,41 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	}
 }
 
-// settlesDoubts has the names that are in doubt read ahead of the next statements. If it returns false, the session is waiting for them.
-func (s *Session) settlesDoubts(next []effects.Statement, bind []byte) bool {
-	if !s.hasItsSeed() {
-		return false
+// askDoubts has the watch give the session's seed back, and the names that are in doubt read, ahead of the next statements.
+func (s *Session) askDoubts(next []effects.Statement, bind []byte) flow.Step {
+	w := s.w
+	if watch := &w.holdings.text.watch; watch.Owes() && w.Status() != wire.Failed && !w.erred {
+		if w.flight.Pending() == 0 {
+			watch.GiveBack(s.customs(), exchange.Support)
+		}
+		if w.flight.Pending() > 0 {
+			return flow.WaitUntil(flow.ForReplies)
+		}
 	}
-	k := &s.w.doubts
+	k := &w.doubts
 	if !k.Open() && !outline.NamesSettings(next) {
-		return true
+		return flow.Step{}
 	}
 	c := s.customs()
-	if c.ReadDoubts(next, bind); !k.Open() || k.Asked() && !s.caughtUp() {
-		return !k.Asked()
+	if c.ReadDoubts(next, bind); k.Asked() && w.flight.Pending() > 0 {
+		return flow.WaitUntil(flow.ForReplies)
+	} else if k.Open() {
+		c.Settle()
 	}
-	c.Settle()
-	return true
+	return flow.Step{}
 }
 
-// knowsWhatItMade is settlesDoubts ahead of the commit. The rest are read too, since their backend may die in that.
-func (s *Session) knowsWhatItMade() bool {
-	if !s.settlesDoubts(nil, nil) {
-		return false
+// askWhatItMade is askDoubts ahead of the commit. The rest are read too, since their backend may die in that.
+func (s *Session) askWhatItMade() flow.Step {
+	if next := s.askDoubts(nil, nil); next.Kind != flow.Proceed {
+		return next
 	}
 	if s.w.doubts.HasRest() && s.customs().ReadTheRest() {
 		s.askWhatTextHolds()
 		s.w.holdings.text.watch.Ask(s.customs(), exchange.Support, true)
 		s.flush()
 	}
-	return true
+	return flow.Step{}
 }
 
 // keepMade gives the session the names that its transaction has made, or may have.

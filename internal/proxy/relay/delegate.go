@@ -117,8 +117,3 @@ func (d *delegate) answer() bool {
 	w.ranElsewhere(portal{Statement: read.st, Query: read.query, Delegated: read.Bind}, len(read.Whole)-len(syncMessage))
 	return true
 }
-
-// primaryShowsBlockEnough reports whether the block's backend would show all that replicas have shown it, and else parks the session.
-func (s *Session) primaryShowsBlockEnough() bool {
-	return s.w.delegate == nil || s.primaryShowsEnough()
-}

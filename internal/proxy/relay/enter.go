@@ -38,14 +38,14 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.take(flow.If(s.locks.Claim() != nil || s.yieldsToReplays(stmts), flow.WaitAtGate)) {
 		return false
 	}
-	if len(stmts) > 0 && s.stoppedByCancel() {
+	if len(stmts) > 0 && !s.take(w.checkCancel()) {
 		return false
 	}
 	if !s.take(flow.If(s.backend == nil, flow.FindBackend)) || !s.take(flow.RefuseWith(limits.Names(stmts, bind))) {
 		return false
 	}
 	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
-	if !s.primaryShowsBlockEnough() || !s.settlesDoubts(stmts, bind) {
+	if w.delegate != nil && !s.take(s.checkVisible()) || !s.take(s.askDoubts(stmts, bind)) {
 		return false
 	}
 	s.noteReads(stmts, bind)
@@ -56,7 +56,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.take(s.checkRows()) {
 		return false
 	}
-	if !s.keepsDefaults(stmts, bind) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.mayExpose(stmts, bind) {
+	if !s.backend.login.Exact() && !s.take(s.backend.login.CheckDefaults(s.outline(), stmts, bind)) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind)) {
 		return false
 	}
 	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold); !w.journal.Verifying() {

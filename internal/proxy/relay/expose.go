@@ -24,8 +24,8 @@ type openExposure struct {
 	waiting waiter
 }
 
-// mayExpose reports whether the statements may be sent to the session's backend, and else parks it.
-func (s *Session) mayExpose(stmts []effects.Statement, bind []byte) bool {
+// checkExposure says what the fleet must hold before the statements are sent to the session's backend.
+func (s *Session) checkExposure(stmts []effects.Statement, bind []byte) flow.Step {
 	var needs exposure.Needs
 	w, inReach := s.w, s.class.db.Analyzer().WithinReach()&effects.Outside != 0
 	for i := range stmts {
@@ -39,27 +39,25 @@ func (s *Session) mayExpose(stmts []effects.Statement, bind []byte) bool {
 			needs.AddSending(run)
 		}
 	}
-	kinds, n := needs.Kinds()
-	return !slices.ContainsFunc(kinds[:n], s.awaitsExposure)
+	return flow.ExposeFor(needs)
 }
 
-// mayExposeCommit is mayExpose for what only the whole transaction shows. The catalog does not say what its own DDL has
+// checkCommitExposure is checkExposure for what only the whole transaction shows. The catalog does not say what its own DDL has
 // its deferred triggers defer in turn, so they are left to the commit. And a cursor WITH HOLD runs to its end
 // within the commit, where a cancel must reach it even if the transaction has written.
-func (s *Session) mayExposeCommit() bool {
-	w := s.w
-	var kind control.Exposure
+func (w *work) checkCommitExposure(a *effects.Analyzer) flow.Step {
+	var skips control.Certainty
 	switch {
-	case w.commit.ByItself() || w.erred || w.commit.Failed() || s.class.db.Analyzer().Builtin():
-		return true
+	case w.commit.ByItself() || w.erred || w.commit.Failed() || a.Builtin():
+		return flow.Step{}
 	case w.flags&effects.Schema != 0 && w.schema.BesideWrites():
 		if w.mayHaveDone(effects.Exposes | effects.Deferred); w.doubts.MadeDeferrable() {
-			kind.Skips = control.Unseen
+			skips = control.Unseen
 		}
 	case !w.tenure.MayHoldCursor() || w.flags&effects.Writes == 0:
-		return true
+		return flow.Step{}
 	}
-	return !s.awaitsExposure(kind)
+	return flow.ExposeFor(exposure.OfCommit(skips))
 }
 
 // awaitsExposure asks for one, if the attempt has yet to, and parks the session unless that is granted.

@@ -7,6 +7,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/listen"
@@ -52,18 +53,6 @@ func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool
 			t.watch.Send((*sender)(s), base, plan, role)
 		})
 	}
-}
-
-// hasItsSeed reports whether the client's next message may be sent. If not, the session is waiting for the watch to give its seed back.
-func (s *Session) hasItsSeed() bool {
-	w := s.w
-	if !w.holdings.text.watch.Owes() || w.Status() == wire.Failed || w.erred {
-		return true
-	}
-	if w.flight.Pending() == 0 {
-		w.holdings.text.watch.GiveBack(s.customs(), exchange.Support)
-	}
-	return s.caughtUp()
 }
 
 // gotWatched takes a row that answers the watch.
@@ -173,10 +162,12 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	}
 }
 
-// heardWhatItLeaves reports whether the commit may be sent. One that survives its backend must not be the only word of what the transaction has left.
-func (s *Session) heardWhatItLeaves() bool {
-	w := s.w
-	return !w.doubts.RanUnnamed() || w.plan.Read() || w.erred || s.caughtUp()
+// checkLeftovers comes before a commit. One that survives its backend must not be the only word of what the transaction has left.
+func (w *work) checkLeftovers() flow.Step {
+	if !w.doubts.RanUnnamed() || w.plan.Read() || w.erred {
+		return flow.Step{}
+	}
+	return flow.WaitUntil(flow.ForReplies)
 }
 
 // lostOutOfSight names what the session loses with its backend, of the state that no analysis has shown.

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/wire"
 )
 
 // A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
@@ -37,35 +38,26 @@ func (s *Session) hasNews() bool {
 	return s.listening.HasNews(func() waiter { return s.park(flow.ForNews) })
 }
 
-// droppedEarlyNews comes before a commit, from which a session's first LISTEN counts. One that was listening already gets
-// what has come on its new channels too, as it does from a server. If it returns false, the current step will run again.
-func (s *Session) droppedEarlyNews() bool {
-	l, w := &s.listening, s.w
-	if !l.IsNew() || !w.delta.Any(session.Listened) {
-		return true
+// checkNewsAhead has a commit wait for its statements, and then for the hub. lost is why the session has missed notifications, if it has.
+func (w *work) checkNewsAhead(lost *wire.Error) flow.Step {
+	switch {
+	case w.executed && w.flight.Pending() > 0:
+		return flow.WaitUntil(flow.ForReplies)
+	case lost != nil:
+		return flow.GiveUpWith(lost)
 	}
-	if w.executed && !s.caughtUp() || !s.hasNews() {
-		return false
-	}
-	l.DropEarly()
-	return true
+	return flow.WaitUntil(flow.ForNews)
 }
 
-// stillListens comes before a commit, which would be acknowledged although notifications are lost. So if some may
-// have been, that is settled first. If it returns false, the session has ended, or the current step will run again.
-func (s *Session) stillListens() bool {
-	l, w := &s.listening, s.w
-	if !s.doom.Bereft() && !l.InDoubt() {
-		return true
+// checkListener comes before a commit, which would be acknowledged although notifications are lost. So if some may have been, that is settled first.
+func (s *Session) checkListener() flow.Step {
+	switch {
+	case s.doom.Bereft():
+		return s.w.checkNewsAhead(s.doom.Cause())
+	case s.listening.InDoubt():
+		return s.w.checkNewsAhead(nil)
 	}
-	if w.executed && !s.caughtUp() {
-		return false
-	}
-	if s.doom.Bereft() {
-		s.fail(s.doom.Cause())
-		return false
-	}
-	return s.hasNews()
+	return flow.Step{}
 }
 
 // listenerOnlyRead reports whether a commit leaves nothing that the end of a listener's session would put in doubt.

@@ -20,7 +20,7 @@ import (
 func (s *Session) enqueue() {
 	if s.serves != nil {
 		s.leaveToOwner()
-	} else if s.primaryShowsEnough() {
+	} else if s.take(s.checkVisible()) {
 		s.ask(pool.Request{Line: &s.class.Primary})
 	}
 }

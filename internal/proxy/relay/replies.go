@@ -4,6 +4,7 @@ import (
 	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/relay/placing"
@@ -206,7 +207,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	case w.erred:
 		return // the proxy's own, behind a failed Query
 	case e.reads == exchange.CursorRows && string(code) == failure.CodeCanceled && !w.cancelled(): // no timeout applies where the commit reads them
-		s.declareAgain()
+		s.take(flow.Step{Kind: flow.RestartWithCursor})
 		return
 	case s.splitTrain():
 		return

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 )
@@ -11,12 +13,22 @@ func (s *Session) take(next flow.Step) bool {
 	case flow.Proceed:
 		return true
 	case flow.WaitFor:
-		if next.Until == flow.ForReplies {
+		switch next.Until {
+		case flow.ForReplies:
 			return s.caughtUp()
+		case flow.ForNews:
+			return s.hasNews()
 		}
 		s.park(next.Until)
 	case flow.WaitAtGate:
 		s.waitAtGate()
+	case flow.WaitForVisible:
+		s.timing().BeginWait()
+		s.r.awaitVisible(s.park(flow.ForPrimary))
+		s.r.frontier.ReadTicket()
+	case flow.Expose:
+		kinds, n := next.Exposing.Kinds()
+		return !slices.ContainsFunc(kinds[:n], s.awaitsExposure)
 	case flow.FindBackend:
 		s.route()
 	case flow.FinishRow:
@@ -36,6 +48,10 @@ func (s *Session) take(next flow.Step) bool {
 		s.rerunAlone()
 	case flow.RestartUnstacked:
 		s.w.avoid.Note(placing.Unfit)
+		s.rerun()
+	case flow.RestartWithCursor:
+		s.r.cursors.Refuse(s.w.holdings.cursor)
+		s.w.cursorUnfit = true
 		s.rerun()
 	case flow.Refuse:
 		s.refuse(next.Err)

@@ -2,16 +2,9 @@ package relay
 
 import "holdfast/internal/proxy/relay/flow"
 
-// primaryShowsEnough reports whether the session may queue for the primary, and else parks it.
-func (s *Session) primaryShowsEnough() bool {
-	r := s.r
-	if r.visibility.ShowsEnough(&s.seen) {
-		return true
-	}
-	s.timing().BeginWait()
-	r.awaitVisible(s.park(flow.ForPrimary))
-	r.frontier.ReadTicket()
-	return false
+// checkVisible keeps a session from the primary until that would show all that replicas have shown it.
+func (s *Session) checkVisible() flow.Step {
+	return flow.If(!s.r.visibility.ShowsEnough(&s.seen), flow.WaitForVisible)
 }
 
 // awaitVisible wakes a session at the first answer of the agent by which the primary shows all that it has seen.

@@ -120,3 +120,9 @@ func (n *Needs) Kinds() (kinds [2]control.Exposure, count int) {
 var ErrNoTurn = failure.Explained(failure.New(failure.CodeNoPrimary, "the cluster could not be made ready for the statement in time"),
 	"Nothing of the transaction took effect. One that sends rows elsewhere and one that may turn synchronous_commit off wait for each other, and for every proxy.",
 	"Try again. The connection is still usable.")
+
+// Any reports whether anything must be asked for.
+func (n *Needs) Any() bool { return n.exposes || n.sends }
+
+// OfCommit is the needs of a commit that runs code of the client's, which may skip the standbys.
+func OfCommit(skips control.Certainty) Needs { return Needs{exposes: true, skips: skips} }

@@ -4,6 +4,7 @@
 package flow
 
 import (
+	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/shared/wire"
 )
 
@@ -37,6 +38,8 @@ type Step struct {
 	Until Wait        // of WaitFor
 	Needs Needs       // that a Restart adds to the transaction's
 	Err   *wire.Error // of Raise, Refuse and GiveUp
+
+	Exposing exposure.Needs // of Expose
 }
 
 // Kind is what a step asks for.
@@ -45,20 +48,31 @@ type Kind uint8
 const (
 	Proceed Kind = iota
 	WaitFor
-	WaitAtGate       // for a primary, a catalog or the end of a pause, without a backend that it can spare
-	FindBackend      // it has none
-	FinishRow        // its client has part of one, and could not be given an error
-	Compare          // a replay's output with what the client has seen
-	Restart          // on another backend
-	RestartAsWrite   // at once, on the primary
-	RestartUnstacked // at once, on a backend of its own
-	Raise            // an error for a request that no backend is working on
-	Refuse           // the statement, after the replies to earlier ones
-	GiveUp           // the transaction
+	WaitAtGate        // for a primary, a catalog or the end of a pause, without a backend that it can spare
+	WaitForVisible    // until the primary shows all that the session has seen
+	Expose            // ask the fleet to hold, and wait until it does
+	FindBackend       // it has none
+	FinishRow         // its client has part of one, and could not be given an error
+	Compare           // a replay's output with what the client has seen
+	Restart           // on another backend
+	RestartAsWrite    // at once, on the primary
+	RestartUnstacked  // at once, on a backend of its own
+	RestartWithCursor // at once, and leave its held cursor to the backend
+	Raise             // an error for a request that no backend is working on
+	Refuse            // the statement, after the replies to earlier ones
+	GiveUp            // the transaction
 )
 
 func WaitUntil(event Wait) Step   { return Step{Kind: WaitFor, Until: event} }
 func RestartWith(more Needs) Step { return Step{Kind: Restart, Needs: more} }
+
+// ExposeFor proceeds if nothing is needed.
+func ExposeFor(needs exposure.Needs) Step {
+	if !needs.Any() {
+		return Step{}
+	}
+	return Step{Kind: Expose, Exposing: needs}
+}
 
 // RaiseWith, RefuseWith and GiveUpWith proceed if e is nil.
 func RaiseWith(e *wire.Error) Step  { return failWith(Raise, e) }

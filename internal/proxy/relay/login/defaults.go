@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/outline"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -81,12 +84,12 @@ func (p *Plan) outrank(d *control.Default, value []byte, has bool, a *effects.An
 	case outline.OnlyObserves(d.Name):
 		p.unlike = append(p.unlike, d.Name)
 	default:
-		p.obstacle = LostDefault(d.Name)
+		p.obstacle = lostDefault(d.Name)
 	}
 }
 
-// LostDefault says why a session cannot go on.
-func LostDefault(name string) string {
+// lostDefault says why a session cannot go on.
+func lostDefault(name string) string {
 	return "the default of " + name + " has changed since it logged in, and cannot be put back"
 }
 
@@ -127,4 +130,13 @@ func (c *Class) ServersValues(yield func(name, value string) bool) {
 			return
 		}
 	}
+}
+
+// CheckDefaults ends a session whose statements could read a default that is not its own.
+func (b *Backend) CheckDefaults(t *outline.Txn, stmts []effects.Statement, bind []byte) flow.Step {
+	name := b.Unlike(t, stmts, bind)
+	if name == "" {
+		return flow.Step{}
+	}
+	return flow.GiveUpWith(failure.StateLost(replay.SessionSettings, lostDefault(name)))
 }
