@@ -10,9 +10,10 @@ import (
 // The tests are outside the package, because their kit depends on it.
 
 const (
-	SkipSignal       = skipSignal
-	FormatFile       = formatFile
-	SpareConnections = spareConnections
+	SkipSignal         = skipSignal
+	FormatFile         = formatFile
+	SpareConnections   = spareConnections
+	WatcherConnections = watcherConnections
 )
 
 func (s *Server) Options() *engine.Options { return &s.Opts }

@@ -75,7 +75,7 @@ func TestStandbyTakesOnThePrimarysLargerLimits(t *testing.T) {
 		testkit.Must(t, errors.Join(c.Stop(c.ctx), c.Start(c.ctx)))
 		c.follow(up)
 		a.awaitReplay(c)
-		c.want("current_setting('max_connections')", strconv.Itoa(200+postgres.SpareConnections))
+		c.want("current_setting('max_connections')", strconv.Itoa(200+postgres.SpareConnections+postgres.WatcherConnections))
 	})
 }
 

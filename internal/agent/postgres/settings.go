@@ -37,6 +37,11 @@ const receiverTimeout = "10s"
 // spareConnections is for the agent, the proxies' services and operators.
 const spareConnections = 50
 
+// watcherConnections lets the agent keep one to each database that is in use. The spare ones do for a few, beside initdb's three.
+const watcherConnections, fewDatabases = 250, 9
+
+const firstUsersOID = 16384
+
 // defaults can be overridden by the user.
 func (s *Server) defaults() map[string]string {
 	d := map[string]string{
@@ -110,6 +115,10 @@ func (s *Server) startingSizes(ctx context.Context) (map[string]uint64, error) {
 		return nil, err
 	}
 	connections := s.Opts.MaxConnections + spareConnections + subscription.TurnstileRoom(s.Opts.Settings["max_logical_replication_workers"])
+	// A standby must restart if it has less than its primary, so a cluster that is in use gets this room only once it needs it.
+	if databases, _ := os.ReadDir(s.DataPath("base")); control.Number("Latest checkpoint's NextOID") < firstUsersOID || len(databases) > fewDatabases {
+		connections += watcherConnections
+	}
 	least := map[string]uint64{"max_connections": uint64(connections), "max_wal_senders": 40}
 	starting := map[string]uint64{}
 	for name, label := range pgconf.Sizes {

@@ -88,7 +88,7 @@ func (s *Server) checkManifest() error {
 
 // checkUpgrade goes by the logs that pg_upgrade keeps in the new directory until it has succeeded.
 func (s *Server) checkUpgrade(control pgnode.ControlData) error {
-	const logs, firstUsersOID, initdbDatabases = "pg_upgrade_output.d", 16384, 3
+	const logs, initdbDatabases = "pg_upgrade_output.d", 3
 	if control.Number("Latest checkpoint's TimeLineID") != 1 { // it has been promoted since
 		return nil
 	}

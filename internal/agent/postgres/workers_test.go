@@ -20,7 +20,7 @@ func TestEverySubscriptionHasATurnstileAndRoomForIt(t *testing.T) {
 	a := newNode(t, 18, "a", func(o *engine.Options) { o.MaxConnections, o.Settings["max_logical_replication_workers"] = 100, "6" })
 	testkit.Must(t, errors.Join(a.Init(a.ctx), a.Start(a.ctx)))
 	a.promote(2)
-	a.want("current_setting('max_connections')", strconv.Itoa(a.opts.MaxConnections+postgres.SpareConnections+8))
+	a.want("current_setting('max_connections')", strconv.Itoa(a.opts.MaxConnections+postgres.SpareConnections+postgres.WatcherConnections+8))
 	for i := range 6 {
 		name := "feed" + strconv.Itoa(i)
 		a.exec("create subscription "+name+" connection 'host=/nowhere' publication feed with (connect = false)", "alter subscription "+name+" enable")

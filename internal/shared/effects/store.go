@@ -218,21 +218,24 @@ func (s *Store) Replace(snapshot []byte) error {
 // Read brings the objects that may have changed up to date from conn's database. With All that takes
 // a pass over the catalog, and makes the store whole. With nothing, a whole store makes a quicker pass, for
 // what is new since the last. conn must be an idle superuser's connection.
-func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err error) {
+func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) error {
+	return s.read(ctx, conn, c, nil)
+}
+
+func (s *Store) read(ctx context.Context, conn *pgconn.PgConn, c Changes, scan *Scan) (err error) {
 	if !s.whole {
 		c.In = nil // a name that it has been asked for stands for all its objects
 	}
 	r := reading{Store: s, conn: conn, found: map[nodeID]*stored{}, small: s.small}
 	defer func() { err = errors.Join(err, conn.Exec(ctx, "rollback").Close()) }()
-	var horizon, started string
-	err = eachRow(ctx, conn, "begin isolation level repeatable read read only;"+safeSettings+horizonQuery, func(_ int, r row) {
-		horizon, started = r.text(0), r.text(1)
-	})
+	horizon, started, err := beginReading(ctx, conn)
 	if r.afresh = !s.whole || started != s.started; r.afresh && s.whole { // after a rewind, the same xid can stand for another change
 		c.All, r.found, s.builtins = true, s.all(), nil
 	}
 	switch {
 	case err != nil, c.All:
+	case scan != nil:
+		err, horizon = r.byScan(ctx, scan), scan.horizon
 	case len(c.Names) == 0 && s.whole:
 		err = r.byAge(ctx)
 	default:
@@ -243,7 +246,9 @@ func (s *Store) Read(ctx context.Context, conn *pgconn.PgConn, c Changes) (err e
 	}
 	if err == nil {
 		s.apply(r.found, c.Names, c.All)
-		if s.horizon, s.small = horizon, r.small; c.All {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.horizon, s.small = horizon, r.small; c.All || scan != nil && scan.stamps != nil {
 			s.passed, s.started = s.edits, started
 		}
 	}
@@ -335,18 +340,8 @@ func (s *Store) appendNamed(ids []nodeID, name string, schemas []string) []nodeI
 }
 
 func (r *reading) byAge(ctx context.Context) error {
-	var ids []nodeID
-	seen := map[[2]string]bool{}
-	err := r.execute(ctx, recentStatement, recentQuery, r.horizon, true, func(_ int, found row) {
-		name, schema := found.text(2), found.text(3)
-		if found.oid(0) == 0 {
-			ids = r.noteSmall(ids, name)
-			return
-		}
-		if ids = append(ids, nodeOf(kind(found.oid(0)), found.oid(1), 0)); !seen[[2]string{name, schema}] {
-			ids, seen[[2]string{name, schema}] = r.appendNamed(ids, name, []string{schema}), true // it may have taken the place of one
-		}
-	})
+	recent, small, err := readRecent(ctx, r.conn, r.horizon)
+	ids := r.noteSmall(r.withNamesakes(recent), small)
 	switch {
 	case err != nil:
 		return err
@@ -464,30 +459,14 @@ func (r *reading) leavesDangling() bool {
 
 // byStamps is a full pass. Statements wait for one after each ANALYZE and temporary table, so one that finds nothing runs a single prepared query.
 func (r *reading) byStamps(ctx context.Context) error {
-	const name = "holdfast_pass"
-	var ids []nodeID
-	stamps := stamps{}
-	err := eachRow(ctx, r.conn, prepared(r.conn, name, passQuery, true)+"execute "+name, func(_ int, found row) {
-		if int(found.oid(0)) == len(stampSources) {
-			ids = r.noteSmall(ids, found.text(1))
-		} else {
-			stamps.add(0, found)
-		}
-	})
+	stamps, small, err := readStamps(ctx, r.conn)
 	if err != nil {
 		return err
 	}
-	for id, stamp := range stamps {
-		if old := r.get(id); old == nil || old.stamp != stamp {
-			ids = append(ids, id)
-		}
-	}
-	for _, bucket := range &r.units {
-		for id := range bucket {
-			if _, exists := stamps[id]; !exists && id.kind() < ofBody && id.key() >= firstUserOID {
-				r.found[id] = nil
-			}
-		}
+	ids, gone := r.differing(stamps)
+	ids = r.noteSmall(ids, small)
+	for _, id := range gone {
+		r.found[id] = nil
 	}
 	if !r.afresh && len(ids) == 0 && len(r.found) == 0 && r.passed == r.edits {
 		return nil

@@ -2,6 +2,8 @@ package pgservices
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,34 +12,42 @@ import (
 	"holdfast/internal/shared/effects"
 )
 
-// DROP DATABASE, a rename and the use of a database as a template wait five
-// seconds for other sessions to leave it. A watcher leaves well within that.
-const (
-	watcherIdleLimit = time.Second
-	yieldInterval    = 250 * time.Millisecond
-)
+// inTheWayQuery counts the connections that the server has left, and lists the databases that watchers must leave.
+// DROP DATABASE, a rename and the use of a database as a template lock it, and wait five seconds for other sessions to go.
+// Our next connection then waits behind that lock.
+const inTheWayQuery = `select current_setting('max_connections')::int - (select count(*) from pg_stat_get_backend_idset()),
+array(select datname::text from pg_database d where ` + takesPlace + ` or oid in (select objid from pg_locks
+  where locktype = 'object' and classid = 'pg_database'::regclass and mode in ('AccessExclusiveLock', 'ShareLock')))`
 
-// inTheWayQuery tells whether such a command has locked our database. Our next
-// connection then waits behind that lock.
-const inTheWayQuery = `select exists (select from pg_locks
-where locktype = 'object' and classid = 'pg_database'::regclass and mode in ('AccessExclusiveLock', 'ShareLock')
-  and objid = (select oid from pg_database where datname = current_database()))`
-
-// takesPlaceQuery tells whether the database's CONNECTION LIMIT is reached only because of the agent's own connections.
-const takesPlaceQuery = `select exists (select from pg_database d
-where datname = current_database() and datconnlimit between 0 and pg_stat_get_db_numbackends(oid)
+// takesPlace tells whether a database's CONNECTION LIMIT is reached only because of the agent's own connections.
+const takesPlace = `datconnlimit >= 0 and datconnlimit <= pg_stat_get_db_numbackends(oid)
   and datconnlimit > (select count(*) from pg_stat_activity where datid = d.oid and backend_type = 'client backend'
-                         and (usename, application_name) <> (session_user, '` + ApplicationName + `')))`
+                         and (usename, application_name) <> (session_user, '` + ApplicationName + `'))`
 
-// watcher keeps a connection to a database whose catalog is being polled.
+// othersConnections is left free for operators, and for the services' brief connections.
+const othersConnections = 20
+
+// watchers is the lasting connections to applications' databases. A backend hears of every change to
+// its catalog while it is idle, so to keep one costs nothing, and its next poll answers for all that time.
+type watchers struct {
+	mu   sync.Mutex
+	all  map[watched]*watcher
+	room int // for that many
+}
+
+type watched struct {
+	database string
+	scans    bool // which would keep a look waiting
+}
+
 type watcher struct {
-	mu      sync.Mutex
-	conn    *pgx.Conn
-	checked time.Time // for being in the way
-	counted time.Time // the database's connections
-	cramped bool      // it took a client's place then, so it leaves after each use
-	idle    *time.Timer
-	retired bool
+	turn sync.Mutex
+	conn *pgx.Conn // under turn
+	// name stands for the database's as of the login, until the server is known to be a primary. Nobody waits for us to leave a standby's.
+	name  string
+	users int // these are under watchers.mu
+	used  time.Time
+	ends  bool // with its present use
 }
 
 // CatalogInvalidated implements server.Database.
@@ -59,75 +69,163 @@ func (s *Services) ReadCatalog(ctx context.Context, database string, into *effec
 	return s.inDatabase(ctx, database, read)
 }
 
-// inDatabase runs f on the database's watcher or, if all watchers are taken, on a visit.
-func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgx.Conn) error) (err error) {
-	w := s.lockWatcher(database)
-	if w == nil {
-		return s.visit(ctx, database, f)
-	}
-	defer w.mu.Unlock()
-	defer w.idle.Reset(watcherIdleLimit)
+// ScanCatalog implements server.Surveyed.
+func (s *Services) ScanCatalog(ctx context.Context, database string, into *effects.Store, full bool) (finish func(context.Context) error, err error) {
+	var scan *effects.Scan
+	err = s.onWatcher(ctx, watched{database: database, scans: true}, func(conn *pgx.Conn) error {
+		scan, err = into.Scan(ctx, conn.PgConn(), full)
+		return err
+	})
+	return func(ctx context.Context) error {
+		return s.inDatabase(ctx, database, func(conn *pgx.Conn) error { return into.ReadScanned(ctx, conn.PgConn(), scan) })
+	}, err
+}
 
-	if w.conn != nil && time.Since(w.checked) >= yieldInterval {
-		var inTheWay bool
-		if w.checked = time.Now(); w.conn.QueryRow(ctx, inTheWayQuery).Scan(&inTheWay) != nil || inTheWay {
-			w.disconnect()
-		}
+func (s *Services) inDatabase(ctx context.Context, database string, f func(*pgx.Conn) error) error {
+	return s.onWatcher(ctx, watched{database: database}, f)
+}
+
+// onWatcher runs f on a watcher or, if there is no room and all are at work, on a visit.
+func (s *Services) onWatcher(ctx context.Context, key watched, f func(*pgx.Conn) error) (err error) {
+	w := s.watchers.take(key)
+	if w == nil {
+		return s.visit(ctx, key.database, f)
 	}
-	if w.conn == nil {
-		if w.conn, err = s.connect(ctx, database); err != nil {
+	w.turn.Lock()
+	defer s.watchers.give(key, w)
+	if w.conn != nil && w.name != "" && w.nameNow(ctx) != w.name {
+		w.disconnect()
+	} else if w.conn != nil && !onStandby(w.conn) {
+		w.name = ""
+	}
+	if w.conn != nil {
+		if err = f(w.conn); err == nil {
+			return nil
+		}
+		ended := w.conn.IsClosed() // perhaps long ago
+		if w.disconnect(); !ended || ctx.Err() != nil {
 			return err
 		}
-		w.checked = time.Now()
 	}
-	if err = f(w.conn); err != nil || w.takesPlace(ctx) {
+	if w.conn, err = s.connect(ctx, key.database); err != nil {
+		return err
+	}
+	if w.name = ""; onStandby(w.conn) {
+		w.name = w.nameNow(ctx)
+	}
+	if err = f(w.conn); err != nil || takesClientsPlace(ctx, w.conn) {
 		w.disconnect()
 	}
 	return err
 }
 
-func (w *watcher) takesPlace(ctx context.Context) bool {
-	if time.Since(w.counted) < yieldInterval {
-		return w.cramped
-	}
-	w.counted = time.Now()
-	return w.conn.QueryRow(ctx, takesPlaceQuery).Scan(&w.cramped) != nil || w.cramped
+func onStandby(conn *pgx.Conn) bool { return conn.PgConn().ParameterStatus("in_hot_standby") == "on" }
+
+// nameNow is empty after a failure.
+func (w *watcher) nameNow(ctx context.Context) (name string) {
+	_ = w.conn.QueryRow(ctx, "select hashnameextended(current_database(), 0)::text").Scan(&name)
+	return name
 }
 
-func (s *Services) lockWatcher(database string) *watcher {
-	for {
-		s.mu.Lock()
-		w := s.watchers[database]
-		if w == nil && len(s.watchers) < watchConnections {
-			w = &watcher{}
-			w.idle = time.AfterFunc(watcherIdleLimit, func() { s.retire(database, w) })
-			s.watchers[database] = w
+// takesClientsPlace asks in two steps, since the second is slow to plan on a new connection.
+func takesClientsPlace(ctx context.Context, conn *pgx.Conn) bool {
+	for _, condition := range []string{"datconnlimit >= 0", takesPlace} {
+		found, err := conn.PgConn().Exec(ctx, "select from pg_database d where datname = current_database() and "+condition).ReadAll()
+		if err != nil || found[0].CommandTag.RowsAffected() == 0 {
+			return err != nil
 		}
-		s.mu.Unlock()
-		if w == nil {
+	}
+	return true
+}
+
+// KeepWatchers implements server.Surveyed.
+func (s *Services) KeepWatchers(ctx context.Context, wanted func(database string) bool, reserved int) error {
+	keys := s.watchers.keys()
+	if len(keys) == 0 {
+		return nil
+	}
+	var free int
+	var inTheWay []string
+	if err := s.general.QueryRow(ctx, inTheWayQuery).Scan(&free, &inTheWay); err != nil {
+		return err
+	}
+	room := max(watchConnections, len(keys)+free-reserved-othersConnections)
+	s.watchers.trim(room, slices.DeleteFunc(keys, func(key watched) bool { return wanted(key.database) && !slices.Contains(inTheWay, key.database) }))
+	return nil
+}
+
+func (all *watchers) keys() []watched {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Collect(maps.Keys(all.all))
+}
+
+// take returns nil if there is no room. Otherwise the caller must lock the watcher's turn, and give it back.
+func (all *watchers) take(key watched) *watcher {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	w := all.all[key]
+	if w == nil {
+		if len(all.all) >= all.room && !all.dropOldest() {
 			return nil
 		}
-		if w.mu.Lock(); !w.retired {
-			w.idle.Stop()
-			return w
+		w = &watcher{}
+		all.all[key] = w
+	}
+	w.users++
+	return w
+}
+
+func (all *watchers) give(key watched, w *watcher) {
+	defer w.turn.Unlock()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if w.ends {
+		w.disconnect()
+	}
+	if w.users, w.used, w.ends = w.users-1, time.Now(), false; w.users == 0 && w.conn == nil {
+		delete(all.all, key)
+	}
+}
+
+func (all *watchers) trim(room int, leaving []watched) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, key := range leaving {
+		all.drop(key)
+	}
+	for all.room = room; len(all.all) > room && all.dropOldest(); {
+	}
+}
+
+// drop closes a watcher as soon as it is idle. The caller holds mu.
+func (all *watchers) drop(key watched) {
+	switch w := all.all[key]; {
+	case w == nil:
+	case w.users > 0:
+		w.ends = true
+	default:
+		w.disconnect()
+		delete(all.all, key)
+	}
+}
+
+// dropOldest reports whether any watcher was idle. The caller holds mu.
+func (all *watchers) dropOldest() bool {
+	var oldest *watcher
+	var its watched
+	for key, w := range all.all {
+		if w.users == 0 && (oldest == nil || w.used.Before(oldest.used)) {
+			oldest, its = w, key
 		}
-		w.mu.Unlock()
 	}
+	if oldest != nil {
+		all.drop(its)
+	}
+	return oldest != nil
 }
 
-func (s *Services) retire(database string, w *watcher) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.retired {
-		return
-	}
-	w.retired = true
-	w.disconnect()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.watchers, database)
-}
-
+// disconnect does not wait for the server.
 func (w *watcher) disconnect() {
 	if w.conn != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)

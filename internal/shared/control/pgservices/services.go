@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,10 +27,7 @@ const ApplicationName = "holdfast control"
 const (
 	generalConnections = 4 // a barrier, two scans and one to spare
 	visitConnections   = 4 // brief ones, to the databases of applications
-	watchConnections   = 6 // lasting ones, to those databases
-
-	// MaxConnections is the most that the services hold at once.
-	MaxConnections = 5 + generalConnections + visitConnections + watchConnections
+	watchConnections   = 6 // lasting ones, to those databases, and more as the server has room
 )
 
 // The SQLSTATEs that the services act on.
@@ -64,12 +60,13 @@ type Services struct {
 	stop       context.CancelFunc // ends their following
 	ddlSecret  string
 	unlogged   unloggedKeeper
-
-	mu       sync.Mutex
-	watchers map[string]*watcher
+	watchers   watchers
 }
 
-var _ server.Database = (*Services)(nil)
+var (
+	_ server.Database = (*Services)(nil)
+	_ server.Surveyed = (*Services)(nil)
+)
 
 // New returns services that connect as admin says: a superuser in a maintenance
 // database. They outlive restarts of the server. They connect ahead of need,
@@ -103,7 +100,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		borrowing: semaphore.NewWeighted(1),
 		unlogged:  unloggedKeeper{turn: semaphore.NewWeighted(1)},
 		visits:    make(chan struct{}, visitConnections),
-		watchers:  map[string]*watcher{},
+		watchers:  watchers{all: map[watched]*watcher{}, room: watchConnections},
 	}
 	s.places.connect, s.places.databases = s.connectBesideLimit, map[string]*placesIn{}
 	s.endings.Run = s.listEndings
@@ -149,6 +146,7 @@ func (s *Services) Refresh(ctx context.Context) {
 // Close ends all connections. The contexts of all calls must have ended.
 func (s *Services) Close() {
 	s.stop()
+	s.watchers.trim(0, s.watchers.keys())
 	s.positions.Close()
 	s.flushes.Close()
 	s.roles.Close()

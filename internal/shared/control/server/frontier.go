@@ -97,6 +97,7 @@ func (f *frontier) takeSample([]struct{}) (sample, error) {
 
 	t.visibility.follow(time.Now(), &s)
 	t.noteLoadTime(reading.Reloaded)
+	t.catalogs.surveys.noteSample(&reading)
 	if s.needsBarrier {
 		t.evidence.barrierSoon()
 	}

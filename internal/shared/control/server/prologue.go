@@ -53,19 +53,14 @@ func (s *Server) awaitTerm(ctx context.Context) *term {
 	return s.term.Load()
 }
 
-// databases returns some of those in which proxies have backends on this node, and prefers the ones that it returned before.
-func (f *fleet) databases(before map[string]bool) map[string]bool {
-	const most = 4 // more would keep a new primary from its standbys
+// databases returns those in which proxies have backends on this node.
+func (f *fleet) databases() map[string]bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	names := map[string]bool{}
-	for _, anyOne := range []bool{false, true} {
-		for _, m := range f.members {
-			for _, b := range m.backends {
-				if len(names) < most && (anyOne || before[b.Database]) {
-					names[b.Database] = true
-				}
-			}
+	for _, m := range f.members {
+		for _, b := range m.backends {
+			names[b.Database] = true
 		}
 	}
 	return names

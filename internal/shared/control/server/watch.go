@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A catalog is asked this often whether it has had an invalidation, unless that would keep a connection
+	// A catalog that has been stirred is asked this often whether it has had an invalidation, unless that would keep a connection
 	// busy for more than one part in pollDuty, or come to more than one poll per pollSpacing over all databases.
 	pollInterval = 50 * time.Millisecond
 	pollDuty     = 20
@@ -27,6 +27,8 @@ const (
 	fullDuty, idleDuty = 50, 200
 	// The pause between polls or quick passes is at most the first of these, and between idle passes at least the second.
 	longestRest, shortestIdleRest = 5 * time.Second, 2 * time.Second
+	// Those come to one in this time at most, over all databases.
+	idlePassSpacing = 250 * time.Millisecond
 	// watchLifetime is how long a catalog is watched after a proxy last asked for it.
 	watchLifetime = 10 * time.Minute
 	// A look reads a catalog of up to this many objects whole, and a larger one by name.
@@ -41,6 +43,7 @@ type catalogs struct {
 	copies  *copies // or nil
 	trail   Trail   // likewise
 	reading chan struct{}
+	surveys surveys
 	mu      sync.Mutex
 	watches map[string]*watch
 	gone    map[string]bool // lately found not to exist
@@ -57,6 +60,7 @@ type watch struct {
 	wasGone  bool
 	store    atomic.Pointer[effects.Store]
 	looks    wait.Batcher[control.Look, control.Looked]
+	stirred  chan struct{} // it has cause to poll
 	begun    chan struct{} // closed once adopt has returned
 	ready    chan struct{} // closed once the store is whole, or err is set
 	err      error
@@ -89,6 +93,11 @@ func newCatalogs(t *term) *catalogs {
 	if db, able := t.db.(Trailing); able {
 		c.trail = db.Trail()
 	}
+	c.surveys.due = make(chan struct{}, 1)
+	if db, able := t.db.(Surveyed); able {
+		go c.survey(db)
+		go c.keepWatchers(db)
+	}
 	if db, able := t.db.(Triggered); able {
 		go c.tendTriggers(db)
 		go c.announceDirectDDL(db)
@@ -103,7 +112,7 @@ func (c *catalogs) watch(database string) *watch {
 	if w == nil {
 		w = &watch{
 			catalogs: c, database: database, wasGone: c.gone[database], begun: make(chan struct{}), ready: make(chan struct{}),
-			changedAt: c.term.frontier.catalogValue(), announced: map[string]announcement{},
+			changedAt: c.term.frontier.catalogValue(), announced: map[string]announcement{}, stirred: make(chan struct{}, 1),
 		}
 		w.invalidations = rand.Uint64()
 		w.store.Store(&effects.Store{})
@@ -114,6 +123,7 @@ func (c *catalogs) watch(database string) *watch {
 				w.announce(change.in(w))
 			}
 		}
+		wait.Nudge(c.surveys.due) // a session there may be committing
 		go w.run()
 	}
 	w.asked = time.Now()
@@ -148,6 +158,7 @@ func (w *watch) announce(change control.SchemaChange) uint64 {
 		w.changedAt = w.term.frontier.bumpCatalog()
 	}
 	w.announcedAt = time.Now()
+	wait.Nudge(w.stirred)
 	w.announced[change.ID] = announcement{change, w.announcedAt}
 	return w.changedAt
 }
@@ -240,14 +251,19 @@ func (w *watch) poll() error {
 
 func (w *watch) noteInvalidated() {
 	w.invalidated, w.unseen, w.invalidations = true, true, w.invalidations+1
+	wait.Nudge(w.stirred)
 }
 
 // read brings a store up to date, and makes it the watch's. The caller holds work.
 func (w *watch) read(store *effects.Store, c effects.Changes) error {
+	return w.readBy(store, c, func(ctx context.Context) error { return w.term.db.ReadCatalog(ctx, w.database, store, c) })
+}
+
+func (w *watch) readBy(store *effects.Store, c effects.Changes, read func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
 	defer cancel()
 	began, edits := time.Now(), store.Edits()
-	if err := w.term.db.ReadCatalog(ctx, w.database, store, c); err != nil {
+	if err := read(ctx); err != nil {
 		return err
 	}
 	if !store.Whole() {
@@ -308,7 +324,7 @@ func (w *watch) readWhole() error {
 // run finds the changes that come through no proxy, or whose proxy has not said that they are over.
 func (w *watch) run() {
 	t := w.term
-	var rested time.Time // the quick passes so far are paid for by then
+	var next schedule
 	var failing, reminded bool
 	whole := w.adopt()
 	if whole {
@@ -317,9 +333,8 @@ func (w *watch) run() {
 	_ = w.tendTrigger(w.database) // tendTriggers reports a failure, and tries again
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; {
 		var err error
-		pause = pollInterval
-		if whole {
-			pause, err = w.tend(&rested)
+		if pause = 0; whole {
+			err = w.tend(&next)
 		} else if err = w.readWhole(); err == nil {
 			whole = true
 			w.noteWhole()
@@ -328,10 +343,11 @@ func (w *watch) run() {
 		if err != nil && !gone && !failing && t.lease() > 0 {
 			t.log.Warn("cannot watch a database for schema changes", "database", w.database, "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; failing {
+			pause = max(pollInterval, w.surveys.reservePoll(pollSpacing))
+		}
 
 		w.mu.Lock()
-		pause = max(pause, pollSpacing*time.Duration(len(w.watches)))
 		unused := time.Since(w.asked)
 		w.mu.Unlock()
 		if gone || unused > watchLifetime {
@@ -364,36 +380,6 @@ func (w *watch) retire(gone bool) {
 		defer w.mu.Unlock()
 		delete(w.gone, w.database)
 	})
-}
-
-// tend does one poll and what follows from it, and returns the time to the next.
-func (w *watch) tend(rested *time.Time) (pause time.Duration, err error) {
-	for _, change := range w.expired() {
-		if _, err := w.end(w.term.ctx, change); err != nil {
-			return pollInterval, err
-		}
-	}
-	w.work.Lock()
-	defer w.work.Unlock()
-	began := time.Now()
-	err = w.poll()
-	pause = max(pollInterval, min(pollDuty*time.Since(began), longestRest))
-	if err == nil {
-		err = w.followTrail()
-	}
-	switch sinceFull := began.Sub(w.passedAt); {
-	case err != nil:
-	case w.unseen && !began.Before(*rested):
-		err = w.read(w.store.Load(), effects.Changes{})
-		rest := min(quickDuty*time.Since(began), longestRest)
-		if earliest := began.Add(-quickBurst * rest); rested.Before(earliest) {
-			*rested = earliest
-		}
-		*rested = rested.Add(rest)
-	case w.invalidated && sinceFull > fullDuty*w.passTook, sinceFull > max(shortestIdleRest, idleDuty*w.passTook):
-		err = w.read(w.store.Load(), effects.Changes{All: true})
-	}
-	return pause, err
 }
 
 func (w *watch) expired() (changes []control.SchemaChange) {
