@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"holdfast/internal/proxy/pool"
@@ -17,31 +16,12 @@ import (
 	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/proxy/relay/warm"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
 // Identity is who a backend logs in as.
-type Identity struct {
-	User, Database string
-	// Profile changes when the server's defaults for them do.
-	Profile string
-	Outset  control.Outset // as of the client's login
-	// Credentials are only handed back to the World.
-	Credentials any
-	// Packet is set for World.Dial. It is the settings for the startup packet.
-	Packet session.Settings
-
-	member bool // it is a class's, and no news
-}
-
-type classKey struct{ user, database, profile string }
-
-// databaseKey tells a database from another that has had its name.
-func databaseKey(who *Identity) string {
-	return strconv.FormatUint(uint64(who.Outset.DatabaseOID), 10) + "/" + who.Database
-}
+type Identity = login.Identity
 
 // class is the sessions that can use each other's backends.
 type class struct {
@@ -68,16 +48,16 @@ type class struct {
 
 // join adds a session to its class.
 func (r *Relay) join(who Identity) *class {
-	c := r.classes[classKey{who.User, who.Database, who.Profile}]
+	c := r.classes[who.Key()]
 	if c == nil {
 		for _, other := range r.classes {
-			if other.User == who.User && other.Database == who.Database && other.Outset.RoleOID == who.Outset.RoleOID && who.isNews() {
+			if other.User == who.User && other.Database == who.Database && other.Outset.RoleOID == who.Outset.RoleOID && who.IsNews() {
 				r.learn(other, &who.Outset)
 			}
 		}
 		c = r.newClass(who)
 	}
-	if who.isNews() {
+	if who.IsNews() {
 		r.learn(c, &who.Outset)
 	}
 	c.Credentials = who.Credentials // the latest password is the one that works
@@ -85,21 +65,18 @@ func (r *Relay) join(who Identity) *class {
 	return c
 }
 
-// isNews reports whether the Outset has just been looked up.
-func (who *Identity) isNews() bool { return !who.member && who.Outset.RoleOID != 0 }
-
 func (r *Relay) newClass(who Identity) *class {
-	db := r.databases[databaseKey(&who)]
+	db := r.databases[who.DatabaseKey()]
 	if db == nil {
 		db = &database{r: r}
 		db.Copy = r.catalogs.Open(who.Database, db)
-		r.databases[databaseKey(&who)] = db
+		r.databases[who.DatabaseKey()] = db
 	}
 	db.classes++
-	who.member = true
+	who.Joined()
 	c := &class{Identity: who, db: db}
 	c.logins = login.NewClass(c.User, &c.Outset)
-	c.Class, r.classes[classKey{who.User, who.Database, who.Profile}] = r.sched.NewClass(c), c
+	c.Class, r.classes[who.Key()] = r.sched.NewClass(c), c
 	r.assignQuota(c)
 	return c
 }
@@ -110,11 +87,11 @@ func (c *class) leave(now time.Duration) {
 }
 
 // forgetClass drops a class that has neither sessions nor backends.
-func (r *Relay) forgetClass(key classKey, c *class) {
+func (r *Relay) forgetClass(key login.Key, c *class) {
 	delete(r.classes, key)
 	r.sched.Forget(c.Class)
 	if c.db.classes--; c.db.classes == 0 {
-		delete(r.databases, databaseKey(&c.Identity))
+		delete(r.databases, c.DatabaseKey())
 		c.db.Close()
 	}
 }
@@ -131,10 +108,10 @@ func (r *Relay) node(name string) (control.Node, bool) {
 // rejoin is join for a session from another process. outdated stands in for the database's analyzer, if that has none.
 func (r *Relay) rejoin(l *Login, outdated *effects.Analyzer) (c *class) {
 	// A class that is here already knows of a later password or later defaults, if anything.
-	if c = r.classes[classKey{l.Who.User, l.Who.Database, l.Who.Profile}]; c != nil {
+	if c = r.classes[l.Who.Key()]; c != nil {
 		c.sessions++
 	} else {
-		l.Who.member = true
+		l.Who.Joined()
 		if c = r.join(l.Who); c.hasOIDs() {
 			r.refresh(c)
 		}
@@ -151,7 +128,7 @@ func (s *Session) joinWithStartup(names []string) {
 	packet := s.startup.Only(func(name string) bool { return old.logins.Startup().Has(name) || slices.Contains(names, name) })
 	who := old.Identity
 	who.Profile += fmt.Sprintf(" %q", maps.Collect(packet.All()))
-	c := r.classes[classKey{who.User, who.Database, who.Profile}]
+	c := r.classes[who.Key()]
 	if c == nil {
 		c = r.newClass(who)
 		// Another process, which is handed only the Profile, must put the session back with the others.

@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"strings"
-
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -11,13 +9,9 @@ import (
 // CONNECTION LIMIT counts clients, but each server also applies it to its own connections. Those
 // suffice for the clients that have been admitted, unless some proxy keeps idle ones that it no longer needs.
 
-func (c *class) countsAgainst(l *control.Limited) bool {
-	return l.Covers(c.Outset.RoleOID, c.Outset.DatabaseOID)
-}
-
 func (r *Relay) countClients(l *control.Limited) (counts []control.Clients) {
 	add := func(c *class, n int) {
-		if n != 0 && c.countsAgainst(l) {
+		if n != 0 && c.CountsAgainst(l) {
 			counts = append(counts, control.Clients{RoleOID: c.Outset.RoleOID, DatabaseOID: c.Outset.DatabaseOID, Count: n})
 		}
 	}
@@ -34,13 +28,10 @@ func (r *Relay) countClients(l *control.Limited) (counts []control.Clients) {
 
 // askForRoom follows a server's refusal of a backend for one too many.
 func (r *Relay) askForRoom(c *class, refusal *wire.Error) {
-	ofRole, ofDatabase := strings.Contains(refusal.Message, c.User), strings.Contains(refusal.Message, c.Database) // in any language
-	if c.askingForRoom || !c.hasOIDs() || !ofRole && !ofDatabase {
-		return
+	if limited := c.LimitIn(refusal); limited != nil && !c.askingForRoom {
+		c.askingForRoom = true
+		r.world.Census(control.Question{Spare: limited}, func(*control.Census, error) { c.askingForRoom = false }) // the next refusal asks again
 	}
-	c.askingForRoom = true
-	limited := &control.Limited{Roles: map[uint32]bool{c.Outset.RoleOID: ofRole}, Databases: map[uint32]bool{c.Outset.DatabaseOID: ofDatabase}}
-	r.world.Census(control.Question{Spare: limited}, func(*control.Census, error) { c.askingForRoom = false }) // the next refusal asks again
 }
 
 // closeSpare leaves each class no more backends on the primary than it has sessions, as far as they are idle.
@@ -50,7 +41,7 @@ func (r *Relay) closeSpare(l *control.Limited) {
 	var idled *Backend
 	for _, idle := range [...]bool{false, true} {
 		for _, b := range snapshot(r.backends) {
-			if b.id.Node != r.view.Primary || b.State == pool.Closing || idle != (b.State == pool.Idle) || !b.class.countsAgainst(l) {
+			if b.id.Node != r.view.Primary || b.State == pool.Closing || idle != (b.State == pool.Idle) || !b.class.CountsAgainst(l) {
 				continue
 			}
 			if open[b.class]++; idle && open[b.class] > b.class.sessions {

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/replay"
 )
@@ -111,7 +112,9 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 		if r.usage.CountPinWaiter(); s.mayPin() {
 			s.wake()
 		} else if s.told == nil {
-			s.checkLoginWait()
+			if r.now-w.since >= r.limits().JustShortOf(r.cfg.QueueTimeout) {
+				s.end(login.ErrTooManyLogins)
+			}
 		} else if q.CheckQueue(elapsed) == deadline.LeaveQueue {
 			s.wakeToRefuse(failure.TooManyPins)
 		} else if !w.started && s.backend != nil && r.now-w.since >= pool.Stall && s.class.Primary.First() != nil {

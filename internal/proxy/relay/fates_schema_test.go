@@ -4,7 +4,7 @@ var schemaFates = []fated{
 	{byItsParts, "attempt: currvals toRevise; introspection: exposed", ""},
 	{safelyLost, "Attempt: lent lentForSession unnamed; Unrevised: list; Exposed: list", "they speak of a backend that is gone"},
 	{derived, "analysis: analyzer text lexing query", "caches"},
-	{safelyLost, "reprieve: until readyAt", "a successor times a lost block by the session's setting"},
+	{safelyLost, "Reprieve: until readyAt", "a successor times a lost block by the session's setting"},
 	{summedUp, "Attempt: relied check", "doom doomIfCommitted made mayMake drawn"},
 	{summedUp, "Draws: rowsSince", "doubt marked proven uncovered locking replied"},
 	{summedUp, "Change: changes untold besideWrites asked askedPlaces placed expected announcement publishing; Draws: setsBack justSet", "debts"},

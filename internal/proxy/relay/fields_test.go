@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
+	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
@@ -156,7 +157,7 @@ func TestWhatCannotBeKeptEndsItsSession(t *testing.T) {
 		c.checkpoint()
 		field.SetZero()
 		c.inherit()
-		w.wait(2 * doomDelay)
+		w.wait(2 * expiry.DoomDelay)
 		w.want("it has ended for "+name, c.s.closed, true)
 	}
 }

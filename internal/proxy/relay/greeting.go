@@ -1,14 +1,9 @@
 package relay
 
 import (
-	"strings"
-
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/login"
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/settings"
-	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
 )
 
 // greet finishes the client's login. The first client with a given set of
@@ -31,7 +26,7 @@ func (s *Session) greet() {
 	key := s.startup.Hash()
 	if s.hub != nil && s.hub.Greeted() != nil {
 		w.oweParameters(s.hub.Greeted()) // the fleet is waiting
-	} else if known := c.logins.Greeting(key, r.now); w.params == nil && known != nil && !s.needsRights() {
+	} else if known := c.logins.Greeting(key, r.now); w.params == nil && known != nil && !settings.NeedsRights(&s.startup, s.class.db.Analyzer()) {
 		w.oweParameters(known)
 	} else if w.params != nil {
 		c.logins.Greeted(key, w.params, r.now)
@@ -56,24 +51,6 @@ func (s *Session) greet() {
 	w.clock.EndWait()
 	w.clock.Answered()
 	s.client.Announce(login.AppendReady(make([]byte, 0, 512), s.told, s.key))
-	s.tuneKeepalive()
+	s.client.Tune(s.class.logins.Keepalive(&s.settings))
 	s.startKeeping()
-}
-
-// needsRights reports whether the startup packet has a setting that takes a right, which may have been
-// revoked since an earlier login. The server must then set it afresh, even on a backend that has it.
-func (s *Session) needsRights() bool {
-	for name := range s.startup.All() {
-		if !s.isAnyones(name) || session.Identity(name) {
-			return true
-		}
-	}
-	return false
-}
-
-// isAnyones reports whether a setting is known to take no right but, for a role, membership.
-func (s *Session) isAnyones(name string) bool {
-	a := s.class.db.Analyzer()
-	return settings.Lendable(name) || outline.AffectsParsing(name) || strings.HasPrefix(name, "default_transaction_") ||
-		name == "client_min_messages" || name == control.IdleSessionTimeout || a != nil && a.Inert(name)
 }

@@ -12,7 +12,7 @@ import (
 func (r *Relay) passOn(c *class) {
 	for _, s := range r.sessions {
 		if s.class == c && s.inherit() && s.w == nil {
-			delete(r.expiring, s)
+			r.expiring.Stop(s)
 			s.becameIdle()
 		}
 	}

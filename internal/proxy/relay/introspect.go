@@ -130,10 +130,7 @@ func (s *Session) gatherCounters(needs, hidden effects.Needs) bool {
 }
 
 func (s *Session) statistics() tally.Scope {
-	value, has := s.settings.Get(probe.StatisticsSetting)
-	if !has {
-		value, _ = s.class.logins.Value(probe.StatisticsSetting)
-	}
+	value := s.class.logins.Standing(&s.settings, probe.StatisticsSetting)
 	return tally.Scope{Nodes: len(s.r.view.Nodes), ReplicaReads: s.r.cfg.ReplicaReads, PrimaryOnly: value == "primary"}
 }
 

@@ -150,8 +150,8 @@ func (b *Backend) prove(g *Greeting) {
 
 // refused acts on the primary's refusal of a login, which may be the first news of a change.
 func (b *Backend) refused(refusal *wire.Error) {
-	r, p, c := b.r, &b.class.Primary, b.class
-	endAfterPanic := func() {
+	c := b.class
+	turnAway := func() {
 		c.turnAway(func(s *Session) {
 			if s.told == nil {
 				s.end(refusal)
@@ -161,19 +161,13 @@ func (b *Backend) refused(refusal *wire.Error) {
 		})
 	}
 	lasting := b.login.Lasts(refusal.Code)
-	switch {
-	case c.logins.Private():
-		if refusal.Code != failure.CodeNoPrimary && refusal.Code != failure.CodeAdminShutdown && refusal.Code != failure.CodeCrashShutdown {
-			endAfterPanic() // a trigger may raise anything
-		}
-	case !c.hasOIDs():
-		if lasting && p.Open() == 0 {
-			endAfterPanic()
-		}
-	case refusal.Code != failure.CodeNoPrimary:
-		r.lookUp(c, func(after *control.Outset) {
-			if lasting && p.Open() == 0 && b.login.StillPlanned(after) {
-				endAfterPanic()
+	switch c.logins.Refused(refusal.Code, lasting && c.Primary.Open() == 0) {
+	case login.TurnAway:
+		turnAway()
+	case login.LookAgain:
+		b.r.lookUp(c, func(after *control.Outset) {
+			if lasting && c.Primary.Open() == 0 && b.login.StillPlanned(after) {
+				turnAway()
 			}
 		})
 	}

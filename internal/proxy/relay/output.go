@@ -173,7 +173,7 @@ func (s *Session) ready() {
 		}
 	}
 	s.readyAt = s.r.now
-	s.tuneKeepalive()
+	s.client.Tune(s.class.logins.Keepalive(&s.settings))
 }
 
 // answer gives the client a reply that needed no backend. Nothing may be pending.

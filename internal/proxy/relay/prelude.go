@@ -3,6 +3,7 @@ package relay
 import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/reuse"
+	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 )
@@ -14,7 +15,7 @@ import (
 func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool) {
 	b, c, r := s.backend, s.carrying(), s.needing()
 	needed, soiled := c.Needed(stmts, bind), b.reuse.Fit(r, b.offerTo(s)) >= reuse.Reset
-	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (s.needsRights() || s.w.loginDenials > 0)
+	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (settings.NeedsRights(&s.startup, s.class.db.Analyzer()) || s.w.loginDenials > 0)
 	if b.reuse.BeginTransaction(); soiled {
 		c.Scrubbed()
 		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)

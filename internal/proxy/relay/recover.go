@@ -147,7 +147,8 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.resolve(b.id, ruling.Meant(cause, func() bool {
-		return w.hold.Waiting() || w.wait == flow.ForPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() || s.postponesIdleTimeout()
+		return w.hold.Waiting() || w.wait == flow.ForPrimary || w.backendBlock == block.ToRollBack || !w.HasBlock() && !w.backendBlock.StaysOpen() ||
+			w.reprieve.Grant(w.hold.Last(), r.cfg.Hold, s.readyAt, r.now)
 	}))
 }
 

@@ -37,10 +37,12 @@ import (
 	"holdfast/internal/proxy/relay/config"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/relay/pids"
@@ -135,9 +137,9 @@ type Relay struct {
 	reaches  route.Reaches
 
 	sessions  map[control.CancelKey]*Session
-	classes   map[classKey]*class
+	classes   map[login.Key]*class
 	databases map[string]*database
-	expiring  map[*Session]expiry
+	expiring  expiry.Timers[*Session]
 	movers    takeover.Movers[*Session]
 	numbering pids.Numbering
 	signals   signals.Queue[*Session]
@@ -171,12 +173,11 @@ type Relay struct {
 	cursors cursors.Store
 	keeping keeping
 
-	orders     oversight.Standing
-	switchover switchover.Drain
-	journals   replay.Ledger
-	nextSweep  time.Duration
-
-	nextExpiry, nextLookups time.Duration
+	orders      oversight.Standing
+	switchover  switchover.Drain
+	journals    replay.Ledger
+	nextSweep   time.Duration
+	nextLookups time.Duration
 
 	tokens  commit.Tokens
 	scratch exchange.Scratch
@@ -194,9 +195,8 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 	r := &Relay{
 		cfg: cfg, world: world, log: log,
 		sessions:  map[control.CancelKey]*Session{},
-		classes:   map[classKey]*class{},
+		classes:   map[login.Key]*class{},
 		databases: map[string]*database{},
-		expiring:  map[*Session]expiry{},
 		hubs:      map[hubKey]*hub{},
 		reported:  reported.Shared{},
 		own:       exchange.NewStatements(),
@@ -340,7 +340,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	r.wakeRejudging()
 	r.liftIdleTimeouts()
 	r.refreshClasses()
-	r.expire()
+	r.expiring.Expire(r.now, (*Session).end)
 }
 
 // abandonSilentPrimary stops waiting for replies from a primary that has had no

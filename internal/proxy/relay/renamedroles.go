@@ -1,13 +1,10 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/outline"
-	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 )
-
-var errRoleRenamed = failure.StateLost(replay.SessionSettings, "a role that it had taken has been renamed")
 
 // endRenamedRoles follows a change of the catalog. A session's role goes to the next backend by its name, which may now be another's.
 func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
@@ -18,7 +15,7 @@ func (r *Relay) endRenamedRoles(db *database, before *effects.Analyzer) {
 	for _, s := range r.sessions {
 		for _, setting := range outline.Identity {
 			if name, has := s.settings.Get(setting); has && s.class.db == db && s.doom.Cause() == nil && former.Has(name) {
-				if s.doom.Seal(errRoleRenamed); s.w == nil {
+				if s.doom.Seal(login.ErrRoleRenamed); s.w == nil {
 					s.becameIdle()
 				}
 			}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/settings"
 )
 
 // The proxy's own statements run with the client's rights. One that is refused for lack of a right has not broken its backend.
@@ -27,5 +28,5 @@ func (s *Session) noteRefusedSettings(code string) {
 // metAnothersSetting reports whether a login's prelude may have failed for lack of the right to clear what another session had set.
 // The next backend is scrubbed, which takes none.
 func (s *Session) metAnothersSetting(code string) bool {
-	return code == failure.CodeNoRights && s.w.loginDenials == 1 && !s.needsRights()
+	return code == failure.CodeNoRights && s.w.loginDenials == 1 && !settings.NeedsRights(&s.startup, s.class.db.Analyzer())
 }

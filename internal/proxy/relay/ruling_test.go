@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
@@ -73,7 +74,7 @@ func TestAMarkerDoesNotClearWhatMayHaveCommittedByItself(t *testing.T) {
 	c.checkpoint()
 	c.inherit()
 	w.want("the answer", c.answer(), failure.CodeOutcomeUnknown)
-	w.wait(2 * doomDelay)
+	w.wait(2 * expiry.DoomDelay)
 	w.want("its state is named as lost", c.s.closed, true)
 }
 

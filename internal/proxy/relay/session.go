@@ -198,7 +198,7 @@ func (s *Session) close() {
 		return
 	}
 	delete(s.r.sessions, s.key)
-	delete(s.r.expiring, s)
+	s.r.expiring.Stop(s)
 	s.class.leave(s.r.now)
 }
 

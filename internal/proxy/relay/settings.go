@@ -129,10 +129,9 @@ func (o *host) describe(c *settings.Scope) {
 	c.GivenAll, c.SecondTry = o.w.givenAll, o.w.history.Misfits() == 1
 }
 
-func (o *host) Eager() *eager.Settings     { return (*Session)(o).eagerSettings() }
-func (o *host) IsAnyones(name string) bool { return (*Session)(o).isAnyones(name) }
-func (o *host) Share(value []byte) string  { return o.r.texts.Share(value) }
-func (o *host) Doom(e *wire.Error)         { o.doom.Seal(e) }
+func (o *host) Eager() *eager.Settings    { return (*Session)(o).eagerSettings() }
+func (o *host) Share(value []byte) string { return o.r.texts.Share(value) }
+func (o *host) Doom(e *wire.Error)        { o.doom.Seal(e) }
 
 func (o *host) OnlyReplaces(stmts []effects.Statement) bool {
 	w := o.w

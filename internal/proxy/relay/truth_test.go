@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/shared/wire"
@@ -295,7 +296,7 @@ func TestAClientThatWaitsForTheProxyIsNotEndedAsIdle(t *testing.T) {
 	w.deafUntil = w.now + 1100*time.Millisecond
 	w.wait(time.Second)
 	w.want("the answer without a lease", c.query(lockRow), noAnswer)
-	c.s.backend.Receive(errIdleInBlock.Append(nil))
+	c.s.backend.Receive(expiry.ErrIdleInBlock.Append(nil))
 	w.wait(time.Second)
 	w.want("the answer", c.answer(), failure.CodeSerialization)
 }

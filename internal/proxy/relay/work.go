@@ -13,6 +13,7 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/exposure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
@@ -41,7 +42,7 @@ type work struct {
 	wait     flow.Wait
 	pumping  bool
 	since    time.Duration // when the wait began
-	reprieve reprieve
+	reprieve expiry.Reprieve
 	cancel   interruption.Cancel
 	sawRow   bool // since the last CommandComplete
 
@@ -171,7 +172,7 @@ func (s *Session) activate() {
 	} else {
 		s.w = &work{}
 	}
-	delete(r.expiring, s)
+	r.expiring.Stop(s)
 	w := s.w
 	w.index, w.wait, w.cursor = len(r.active), flow.ForInput, dialogue.Start()
 	r.active = append(r.active, s)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -156,3 +158,10 @@ func (c *Class) Replayed(node string, epoch uint64, frontier *route.Frontier) bo
 	replayed, _ := frontier.Replayed(node)
 	return replayed >= c.at.LSN
 }
+
+// ErrTooManyLogins is for a client that has waited too long for a backend of its own.
+var ErrTooManyLogins = failure.Explained(failure.New(failure.CodeTooMany, "too many sessions hold a server connection of their own"),
+	"The database has a login trigger, so each of its sessions ties one up.", "Raise the connection budget, or drop the trigger.")
+
+// ErrRoleRenamed ends a session whose role could not be given to its next backend.
+var ErrRoleRenamed = failure.StateLost(replay.SessionSettings, "a role that it had taken has been renamed")

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -46,4 +47,26 @@ func ParseTimeout(value string) time.Duration {
 
 var timeUnits = map[string]time.Duration{
 	"": time.Millisecond, "us": time.Microsecond, "ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour,
+}
+
+// Keepalive returns a session's settings for its client's socket. The server's own socket leads only to the proxy.
+func (c *Class) Keepalive(settings *session.Settings) outbox.Keepalive {
+	if settings.Len() == 0 && len(c.outset.Defaults) == 0 && !c.Private() {
+		return outbox.Keepalive{}
+	}
+	value := func(name string) string { return c.Standing(settings, name) }
+	seconds := func(value string) time.Duration {
+		if value != "" && value[len(value)-1] <= '9' {
+			value += "s"
+		}
+		return ParseTimeout(value).Round(time.Second)
+	}
+	k := outbox.Keepalive{
+		Idle: seconds(value("tcp_keepalives_idle")), Interval: seconds(value("tcp_keepalives_interval")),
+		Unacknowledged: ParseTimeout(value("tcp_user_timeout")),
+	}
+	if count := value("tcp_keepalives_count"); count != "" {
+		k.Count, _ = strconv.Atoi(count) // the server has checked it
+	}
+	return k
 }

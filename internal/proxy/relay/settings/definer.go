@@ -21,7 +21,7 @@ var (
 func (c *Scope) noteSetByCode(name string) {
 	a := c.Analyzer
 	listed := !outline.IsCustom(name) && !session.Identity(name) && name != control.IdleSessionTimeout // no backend has the session's value of that
-	if !a.Builtin() && !c.Startup.Has(name) && (!c.Host.IsAnyones(name) || listed && a.ListsSettings()) {
+	if !a.Builtin() && !c.Startup.Has(name) && (!isAnyones(c.Analyzer, name) || listed && a.ListsSettings()) {
 		c.Delta.Add(session.ByCode, name)
 	}
 }

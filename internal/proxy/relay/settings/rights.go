@@ -19,7 +19,7 @@ var (
 // mayNeedRole reports whether the user that logged in may be unable to change a setting. A module that
 // is yet to be loaded refuses nothing: it drops such a value later, with a warning.
 func (c *Scope) mayNeedRole(name string) bool {
-	return c.Greeted && !session.Identity(name) && (c.Shared.takesRights && !c.Host.IsAnyones(name) ||
+	return c.Greeted && !session.Identity(name) && (c.Shared.takesRights && !isAnyones(c.Analyzer, name) ||
 		slices.ContainsFunc(lateCheckedPart, func(start string) bool { return strings.HasPrefix(name, start) }))
 }
 

@@ -36,8 +36,6 @@ type Host interface {
 	OnlyReplaces(stmts []effects.Statement) bool
 	// MayBorrow reports whether a statement of the proxy's can share the transaction of this one at no cost.
 	MayBorrow(st *effects.Statement) bool
-	// IsAnyones reports whether any user may change a setting.
-	IsAnyones(name string) bool
 	// Share returns a value, as a copy that other sessions may have too.
 	Share(value []byte) string
 	// Doom ends the session at its next request.
