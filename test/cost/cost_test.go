@@ -103,6 +103,11 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 		t.Cleanup(client.Close)
 		clients = append(clients, client)
 	}
+	if k.beside != "" {
+		migrator := pgtest.Connect(t, r.PrimaryNode(t).DSN)
+		migrator.Exec(t, "begin;"+k.beside)
+		defer migrator.Exec(t, "rollback")
+	}
 	var all []counts
 	var before counts
 	byLength, opened := map[int][]string{}, 0

@@ -22,6 +22,9 @@ var most = map[string]counts{
 	"row variable":     {added: 2, packets: 2, rounds: 1},
 	"domain's default": {added: 2, packets: 2, rounds: 1},
 	"block with types": {added: 4, packets: 3, rounds: 2},
+
+	"read beside a migration":  {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"write beside a migration": {added: 2, packets: 2, rounds: 1},
 }
 
 const schema = `
@@ -57,6 +60,10 @@ insert into tickets (id) select id from accounts;
 create index on tickets (id);
 create function reopen(int) returns int language plpgsql as 'declare job jobs%rowtype; begin update jobs set tries = 0 where id = $1 returning * into job; return job.id; end';
 
+create schema tenant authorization clerk create table invoices (id int primary key, total amount);
+create schema neighbour authorization clerk create table invoices (id int primary key, total amount);
+insert into tenant.invoices table accounts;
+
 grant all on all tables in schema public to clerk;
 grant all on all sequences in schema public to clerk;
 analyze`
@@ -68,7 +75,10 @@ type kind struct {
 	startup    map[string]string
 	reset      string   // a Query that a pool sends first
 	requests   []string // for each statement, if it is not prepared once
+	beside     string   // DDL that has been announced meanwhile, and may commit at any moment
 }
+
+const migration = "alter table neighbour.invoices add column due date"
 
 var kinds = []kind{
 	{name: "Npgsql's reset", reset: "DISCARD ALL", requests: []string{"Run SQL <- KEY | Sync"}, statements: []string{"select balance from accounts where id = $1"}},
@@ -112,4 +122,10 @@ var kinds = []kind{
 	{name: "row variable", statements: []string{"select reopen($1)"}},
 	{name: "domain's default", statements: []string{"insert into tickets (id) values (0 - $1)"}},
 	{name: "block with types", statements: []string{"begin", "select mood from tickets where id = $1", "update tickets set mood = 'cross', amount = 1 where id = $1", "commit"}},
+	{name: "read beside a migration", beside: migration, startup: map[string]string{"search_path": "tenant, public"}, statements: []string{
+		"select total from invoices where id = $1",
+	}},
+	{name: "write beside a migration", beside: migration, startup: map[string]string{"search_path": "tenant, public"}, statements: []string{
+		"update invoices set total = total + 1 where id = $1",
+	}},
 }

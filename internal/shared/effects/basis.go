@@ -165,11 +165,17 @@ func (w *walker) find(name string) *named {
 	return w.catalog.seen(w.findAnywhere(name))
 }
 
+// mostQuickNamesakes is how many objects of one name Quick follows. Each takes a microsecond or two, for which all sessions wait.
+const mostQuickNamesakes = 256
+
 // findAnywhere is find for every session.
 func (w *walker) findAnywhere(name string) *named {
 	if exact, ok := w.exact(name); ok {
 		w.names = append(w.names, exact)
-		return w.catalog.named(exact)
+		if n := w.catalog.named(exact); len(n.relations)+len(n.functions) <= mostQuickNamesakes || w.mayTakeTime() {
+			return n
+		}
+		return &nameless
 	}
 	w.names = append(w.names, sqltext.Hole)
 	prefix, hasHole := name[:asciiPrefix(name)], strings.Contains(name, sqltext.Hole)
