@@ -18,6 +18,9 @@ type Seeker interface {
 	Lexing() Lexing
 }
 
+// AnyRole is a word of a Seeker's whose path has $user, if that may stand for any role.
+const AnyRole = "pg_any_role"
+
 // Footprint is the objects that a text may use in one session.
 type Footprint struct {
 	*Query
@@ -53,7 +56,7 @@ func (f *Footprint) bounded() bool {
 		along += " " + Spelling(f.text, seeker.Lexing())
 	}
 	if words, complete := appendWords(slices.Clone(b.leads.words), along); complete {
-		f.words, f.asOthers = sortedOnce(words), b.leads.asOthers && slices.Contains(words, "user")
+		f.words, f.asOthers = sortedOnce(words), b.leads.asOthers && slices.Contains(words, "user") || slices.Contains(words, AnyRole)
 	}
 	return f.words != nil
 }

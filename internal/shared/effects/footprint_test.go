@@ -61,7 +61,8 @@ func TestAFootprintHasOnlyWhatASessionCanReach(t *testing.T) {
 			do $$ declare v two.orders%rowtype; begin end $$
 			select nextval('two.orders_id_seq'), * from orders
 			select null::two.orders
-			"$user": select owned()`
+			"$user": select owned()
+			"$user", pg_any_role: select * from orders`
 	)
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
@@ -139,12 +140,14 @@ func TestABackendTellsWhereItHasChangedObjects(t *testing.T) {
 		execute(t, conn, tenantSchemas("one", "two", "three"))
 		var f follower
 		f.read(t, conn, Changes{All: true})
+		const renaming = "alter schema two rename to deux; alter table orders add x int"
 		for sql, want := range map[string]string{
-			"alter table orders add x int":                                      "orders[one]",
-			"alter table orders add x int; alter table two.orders add x int":    "orders[one two]",
-			"create table public.orders ()":                                     "orders[public]",
-			"create schema four; create table four.orders ()":                   "orders[four]",
-			"drop table notes":                                                  "notes[one]",
+			renaming:                       "orders[deux one two]",
+			"alter table orders add x int": "orders[one]",
+			"alter table orders add x int; alter table two.orders add x int": "orders[one two]",
+			"create table public.orders ()":                                  "orders[public]",
+			"create schema four; create table four.orders ()":                "orders[four]",
+			"drop table notes": "notes[one]",
 			"drop table notes; create table two.fresh ()":                       "fresh[two] notes[one]",
 			"alter table notes rename to memos":                                 "memos[one] notes[one]",
 			"alter table notes set schema public":                               "notes[one public]",
@@ -161,11 +164,14 @@ func TestABackendTellsWhereItHasChangedObjects(t *testing.T) {
 			"savepoint s; alter table two.notes add x int; release s":           "notes[two]",
 			"set transaction isolation level repeatable read; drop view recent": "",
 		} {
-			var c Changes
+			c := Changes{}
 			for _, st := range f.analyzer.Analyze([]byte(sql), Lexing{}).Statements {
 				if st.Changes != nil {
 					c = c.Add(*st.Changes)
 				}
+			}
+			if sql == renaming {
+				c = Changes{Names: []string{"notes", "orders"}} // as probe.Changed tells
 			}
 			execute(t, conn, "begin; set local search_path = one, public;"+sql)
 			answer := conn.ExecParams(t.Context(), probe.Places, [][]byte{c.PlacesArgument()}, nil, nil, nil).Read()

@@ -2,7 +2,6 @@ package effects
 
 import (
 	"encoding/hex"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -57,6 +56,7 @@ func (c Changes) PlacesArgument() []byte {
 // gone, or has been renamed or moved, was where the catalog has it.
 func (a *Analyzer) Placed(c Changes, answer []byte) Changes {
 	found := map[string][]string{}
+	var renamed []string // schemas, by both their names
 	for entry := range strings.FieldsSeq(string(answer)) {
 		oid, names, _ := strings.Cut(entry, ":")
 		for _, k := range [...]kind{ofRelation, ofType, ofFunction} {
@@ -65,14 +65,20 @@ func (a *Analyzer) Placed(c Changes, answer []byte) Changes {
 			}
 		}
 		text, _ := hex.DecodeString(names) // the server made it
-		if schema, name, exists := strings.Cut(string(text), "\x00"); exists {
+		schema, name, exists := strings.Cut(string(text), "\x00")
+		switch was, known := a.catalog.binding(parseOID(oid)); {
+		case name != "":
 			found[name] = append(found[name], schema)
+		case exists && !known:
+			renamed = append(renamed, schema)
+		case exists && was.Schema != schema:
+			renamed = append(renamed, schema, was.Schema)
 		}
 	}
 	c.In = nil
-	for name := range maps.Keys(found) {
+	for name, schemas := range found {
 		if slices.Contains(c.Names, name) && IsASCII(name) && !strings.Contains(name, "\n") {
-			c.place(name, found[name]...)
+			c.place(name, append(schemas, renamed...)...)
 		}
 	}
 	return c

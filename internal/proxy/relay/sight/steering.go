@@ -106,7 +106,11 @@ func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64, forFoo
 	if otherRole = otherRole || p.becomes || loginRole != "" && loginRole != "none"; otherRole {
 		words = append(words, effects.OtherRole)
 	}
-	if !known || p.anywhere || p.defined != "" && !forFootprint || p.spelt == "" && t.Delta.Touches(effects.Steers) || otherRole && p.mayFollowUser(t, fromLogin) {
+	anyRole := otherRole && p.mayFollowUser(t, fromLogin)
+	if anyRole && forFootprint {
+		words, anyRole = append(words, effects.AnyRole), false
+	}
+	if !known || p.anywhere || p.defined != "" && !forFootprint || p.spelt == "" && t.Delta.Touches(effects.Steers) || anyRole {
 		words = append(words[:1], effects.Anywhere)
 	}
 	for _, name := range outline.Identity {
