@@ -8,6 +8,8 @@
 The backend gets a seed ahead of the statement. It is sampled at the end of that request, before the commit and in the epilogue, with no further round trip.
 A bound name, as PostgREST sends, is read by the proxy and costs nothing. Nor does a name that begins with a constant, such as `'app.' || key`.
 
+**Wrong guess.** That a seed could be sent whenever the backend had not yet confirmed one. In a pipeline the second such statement then replaced the seed that the first had set. One is now sent again only after an error.
+
 ## A seed by C code
 
 The same comparison follows a trigger, operator, cast or stable function of an unknown library. Known extensions have no such trait, so nothing is sent for them.

@@ -229,6 +229,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if e.role != exchange.Loan {
 		w.assumeLateDraw()
 	}
+	w.holdings.text.watch.NoteError()
 	w.draws.NoteError(e.role == exchange.Closing)
 	w.erred, w.hadError, w.closedBy, w.atCommit, w.overran = true, true, nil, false, e.role == exchange.Loan
 	if string(code) == failure.CodeCanceled {

@@ -6,10 +6,15 @@ Before: another value.
 Versions: 15 and 18
 """
 
-from lib import ask, begin_write, case, value
+from lib import Wire, ask, begin_write, bind, case, execute, message, parse, value
 
 SET = """SELECT set_config(key, value, true) FROM json_each_text('{"NAME": "0.5"}')"""
+OTHER = SET.replace("NAME", "app.other")
+# A list within a form is a pipeline.
 FORMS = [
+    [[SET, OTHER]],
+    [["BEGIN", SET, "INSERT INTO t VALUES (1)", OTHER, "COMMIT"]],
+    ["BEGIN", "SAVEPOINT a", ["SELECT 1 / 0", OTHER], ["ROLLBACK TO a", SET, OTHER], "COMMIT"],
     [SET],
     ["BEGIN", SET, "INSERT INTO t VALUES (1)", "COMMIT"],
     ["BEGIN", SET, "ROLLBACK"],
@@ -38,6 +43,8 @@ def steps(db):
         for sql in form:
             if isinstance(sql, tuple):
                 session.execute(sql[0], [name, sql[1][1]])
+            elif isinstance(sql, list):
+                Wire(session).ask(*(parse(each.replace("NAME", name)) + bind() + execute() for each in sql), message(b"S"))
             else:
                 ask(session, sql.replace("NAME", name))
 

@@ -39,7 +39,8 @@ type Watch struct {
 	unsampled bool // that has run since the last sample
 	installs  bool // beside that, a statement may have made an extension, whose module the catalog lacks
 	offered   bool // the generator's seed has been sent
-	sown      bool // and the backend has taken it
+	sowing    bool // and no error has come since, so another would replace one that the client has set behind it
+	sown      bool // the backend has taken it
 	generator seed.Generator
 	restore   *seed.Origin // the session's seed, until the backend has it again
 }
@@ -85,7 +86,7 @@ func (t *Watch) AheadOfSeed(c *custom.Scope, stmts []effects.Statement) (due boo
 		return false
 	}
 	t.seeds = true
-	return !t.sown
+	return !t.sown && !t.sowing
 }
 
 // followsSeed is false if the session keeps its backend anyway, and may have a seed of its own there.
@@ -98,12 +99,15 @@ func (t *Watch) Send(to setbatch.Sender, base *Baseline, p Plan, role exchange.R
 	if p.lists {
 		to.Ask(sqlModules, role, exchange.ModulesBeforeText, "")
 	}
-	if !t.sown {
+	if !t.sown && !t.sowing {
 		next := base.seeds.Next()
-		t.offered, t.generator = true, seed.Sown(next)
+		t.offered, t.sowing, t.generator = true, true, seed.Sown(next)
 		to.Ask(sqlSow, role, exchange.SeedSown, "", asText(next))
 	}
 }
+
+// NoteError follows one, for which the backend may skip a seed that is on its way.
+func (t *Watch) NoteError() { t.sowing = false }
 
 func asText(value float64) []byte { return strconv.AppendFloat(nil, value, 'g', -1, 64) }
 
