@@ -41,8 +41,8 @@ type follower struct {
 func (s *Services) Trail() server.Trail { return &follower{Services: s, oids: map[string]uint32{}} }
 
 // ReadObjects implements server.Trailing.
-func (s *Services) ReadObjects(ctx context.Context, database string, into *effects.Store, oids []uint32) error {
-	return s.inDatabase(ctx, database, func(conn *pgx.Conn) error { return into.ReadObjects(ctx, conn.PgConn(), oids) })
+func (s *Services) ReadObjects(ctx context.Context, database string, into *effects.Store, changes trail.Changes) error {
+	return s.inDatabase(ctx, database, func(conn *pgx.Conn) error { return into.ReadObjects(ctx, conn.PgConn(), changes.OIDs, changes.Other) })
 }
 
 // Changes implements server.Trail.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -47,11 +48,11 @@ func (r *trailed) take(t *testing.T) (anything, whole bool) {
 	t.Helper()
 	changes, whole, err := r.trail.Changes(t.Context(), "app")
 	if testkit.Must(t, err); whole {
-		testkit.Must(t, r.services.ReadObjects(t.Context(), "app", &r.store, changes.OIDs))
+		testkit.Must(t, r.services.ReadObjects(t.Context(), "app", &r.store, changes))
 	} else {
 		testkit.Must(t, r.services.ReadCatalog(t.Context(), "app", &r.store, effects.Changes{All: true}))
 	}
-	return changes.Any, whole
+	return !changes.Empty(), whole
 }
 
 // lacks returns the lines that only one has, of the store and of a first reading.
@@ -120,6 +121,9 @@ var trailedChanges = []string{
 	"create function moody(int) returns mood language sql as 'select null::mood'; create cast (int as mood) with function moody",
 	"create aggregate total(text) (sfunc = plus, stype = int)",
 	"create extension citext",
+	"alter type mood rename to temper",
+	"revoke select on pg_locks from public",
+	"alter database app set session_preload_libraries = auto_explain",
 	"create role owner; alter function f owner to owner",
 	"alter role owner rename to retired",
 	"begin; savepoint a; create table kept (); release a; savepoint b; create table undone (); rollback to b; commit",
@@ -154,6 +158,18 @@ func TestTheTrailLeadsToAllThatHasChanged(t *testing.T) {
 		testkit.Must(t, run("insert into t (n) values (1)"))
 		if anything, whole := r.take(t); anything || !whole {
 			t.Errorf("after a write, something has changed: %t, and the trail is whole: %t", anything, whole)
+		}
+		testkit.Must(t, run("create role clerk; create table own (id serial primary key); alter table own owner to clerk"))
+		r.take(t)
+		for _, sql := range []string{
+			"create temp table first ()", // which makes a schema
+			"create temp table x (id serial primary key, name text not null default '' check (name > '')); create index on x (name); drop table x",
+			"insert into own default values; analyze own", "truncate own",
+		} {
+			testkit.Must(t, run("set role clerk;"+sql+";reset role"))
+			if changes, whole, err := r.trail.Changes(t.Context(), "app"); err != nil || !whole || changes.Other != strings.Contains(sql, "first") {
+				t.Errorf("%s: more than relations have changed: %t, and the trail is whole: %t, %v", sql, changes.Other, whole, err)
+			}
 		}
 		// Its message for all relations takes the place of the table's own.
 		testkit.Must(t, run("create publication everything for all tables; create trigger hidden after delete on child execute function g()"))

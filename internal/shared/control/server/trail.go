@@ -13,8 +13,8 @@ import (
 type Trailing interface {
 	// Trail is for one term.
 	Trail() Trail
-	// ReadObjects is ReadCatalog for a whole store, and for those objects.
-	ReadObjects(ctx context.Context, database string, into *effects.Store, oids []uint32) error
+	// ReadObjects is ReadCatalog for a whole store, and for what the trail has given.
+	ReadObjects(ctx context.Context, database string, into *effects.Store, changes trail.Changes) error
 }
 
 // Trail follows a primary's log.
@@ -71,15 +71,15 @@ func (w *watch) catchUp(polled bool) (bool, error) {
 	if !w.tracing.traced {
 		return false, nil
 	}
-	if changes.Any {
+	if !changes.Empty() {
 		w.invalidations++
 	}
-	if changes.Any || polled {
+	if changes.Other = changes.Other || polled; !changes.Empty() {
 		ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
 		defer cancel()
 		store := w.store.Load()
 		edits := store.Edits()
-		if err := w.term.db.(Trailing).ReadObjects(ctx, w.database, store, changes.OIDs); err != nil {
+		if err := w.term.db.(Trailing).ReadObjects(ctx, w.database, store, changes); err != nil {
 			w.tracing.traced = false
 			w.noteInvalidated()
 			return false, err

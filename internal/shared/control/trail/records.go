@@ -26,7 +26,9 @@ const (
 
 	hasDatabase, hasSubtransactions, hasFiles, hasMessages, hasPrepared, hasDroppedStatistics = 1, 2, 4, 8, 16, 256
 
-	messageSize, relationMessage = 16, -2
+	messageSize = 16
+
+	relationMessage, fileMessage, snapshotMessage, lastMessage = -2, -3, -5, -6
 )
 
 var (

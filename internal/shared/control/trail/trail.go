@@ -20,8 +20,20 @@ type Snapshot struct {
 
 // Changes is what some commits have changed in one database's catalog.
 type Changes struct {
-	Any  bool     // also in a shared catalog, or in what has no OID
-	OIDs []uint32 // which include many that no object has
+	OIDs  []uint32 // which include many that no object has
+	Other bool     // they may have changed more than relations and types, if only in a shared catalog
+}
+
+// Empty reports whether they have changed nothing.
+func (c Changes) Empty() bool { return len(c.OIDs) == 0 && !c.Other }
+
+// relationCaches numbers ATTNAME, ATTNUM, CONSTROID, INDEXRELID, RELNAMENSP, RELOID, SEQRELID, STATRELATTINH, TYPENAMENSP and TYPEOID in each
+// major version. A temporary table, ANALYZE and TRUNCATE touch no other cache. With a version that is not listed, every change counts as Other.
+var relationCaches = map[int][]int8{
+	15: {6, 7, 19, 32, 54, 55, 59, 63, 79, 80},
+	16: {6, 7, 19, 32, 54, 55, 59, 63, 79, 80},
+	17: {6, 7, 19, 32, 54, 55, 59, 63, 79, 80},
+	18: {6, 7, 19, 34, 56, 57, 61, 65, 81, 82},
 }
 
 // mostOIDs is how many are kept for a database. A pass over its catalog is quicker than reading more.
@@ -105,14 +117,14 @@ func (t *Trail) Missed(xids []uint64) {
 }
 
 func (t *Trail) show(messages []byte) {
-	const lastWithDatabase, fileMessage = -6, -3
-	shared := false
+	const roleSettings = 2964 // the only catalog without a cache that a proxy goes by
+	shared, caches := false, relationCaches[t.log.Major]
 	for m := range slices.Chunk(messages, messageSize) {
 		kind, database, key := int8(m[0]), order.Uint32(m[4:]), order.Uint32(m[8:])
 		changes := t.databases[database]
 		switch {
-		case kind == fileMessage:
-		case kind < lastWithDatabase, kind == relationMessage && key == 0: // that stands for every relation
+		case kind == fileMessage, kind == snapshotMessage && key != roleSettings:
+		case kind < lastMessage, kind == relationMessage && key == 0: // that stands for every relation
 			clear(t.databases)
 		case database == 0:
 			shared = true
@@ -120,16 +132,16 @@ func (t *Trail) show(messages []byte) {
 		case len(changes.OIDs) >= mostOIDs:
 			delete(t.databases, database)
 		case kind == relationMessage:
-			changes.Any, changes.OIDs = true, append(changes.OIDs, key)
+			changes.OIDs = append(changes.OIDs, key)
 		case kind >= 0:
-			changes.Any, changes.OIDs = true, append(changes.OIDs, keyOf(key))
+			changes.OIDs, changes.Other = append(changes.OIDs, keyOf(key)), changes.Other || !slices.Contains(caches, kind)
 		default:
-			changes.Any = true
+			changes.Other = true
 		}
 	}
 	if shared {
 		for _, changes := range t.databases {
-			changes.Any = true
+			changes.Other = true
 		}
 	}
 }
@@ -138,7 +150,7 @@ func (t *Trail) show(messages []byte) {
 func (t *Trail) Take(database uint32) (changes Changes, whole bool) {
 	if kept := t.databases[database]; kept != nil {
 		slices.Sort(kept.OIDs)
-		changes, whole = Changes{kept.Any, slices.Compact(kept.OIDs)}, true
+		changes, whole = Changes{slices.Compact(kept.OIDs), kept.Other}, true
 	}
 	t.databases[database] = &Changes{}
 	return changes, whole
