@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
@@ -52,36 +53,28 @@ func (s *Session) takeEarlyCancel() {
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	s.kept.Touch()
-	switch w.cancel.TakeUp(); {
-	case w.wait == flow.ForDelegate:
-		w.cancel.PutOff(w.clock.Began()) // see checkCancel
-		w.delegate.GiveUp()
-	case w.wait == flow.ForNews: // it comes too late
-	case w.wait == flow.ForVerdict, w.started && !w.plan.Read() && w.journal.Verifying():
-		w.cancel.PutOff(w.clock.Began()) // it may have committed, or the backend is still on its earlier statements
-	case w.seat.Limited() && w.flight.Pending() > 0:
-		w.cancel.PutOff(w.clock.Began()) // it ends in a moment, or runs again
-	case w.seat.Followed():
-		w.cancel.Signal(w.clock.Began()) // it is too late, unless the backend is lost
-	case w.train.Joined() > 0:
-		s.fail(failure.Canceled)
-	case w.flight.Pending() > 0 && b != nil && b.queue.Front().s == s:
+	w.cancel.TakeUp()
+	at := cancels.Request{Wait: w.wait, Seat: w.seat, Started: w.started, Read: w.plan.Read(), Replaying: w.journal.Verifying(), Train: w.train.Joined() > 0, Pending: w.flight.Pending() > 0}
+	at.Queued = at.Pending && b != nil
+	at.Running = at.Queued && b.queue.Front().s == s
+	switch at.Answer() {
+	case cancels.PutOff:
+		if w.cancel.PutOff(w.clock.Began()); w.wait == flow.ForDelegate {
+			w.delegate.GiveUp()
+		}
+	case cancels.Signal:
 		b.evict() // a cancel hits whichever statement is running when it lands
 		b.signal()
+		fallthrough
+	case cancels.KeepForLoss:
 		w.cancel.Signal(w.clock.Began())
-	case !w.started && w.wait == flow.ForRoom:
-		w.cancel.PutOff(w.clock.Began()) // its transaction may have committed, with only the Sync left to answer
-	case w.plan.Read(), !w.started && w.wait != flow.ForInput:
+	case cancels.Fail:
 		s.fail(failure.Canceled)
-	case w.flight.Pending() > 0 && b != nil:
-		w.cancel.PutOff(w.clock.Began()) // it is behind another session's commit
-	case w.wait == flow.ForPin:
+	case cancels.Refuse:
+		if w.wait == flow.ForHub {
+			s.listening.DropUnheard()
+		}
 		s.wakeToRefuse(failure.Canceled)
-	case w.wait == flow.ForHub:
-		s.listening.DropUnheard()
-		s.wakeToRefuse(failure.Canceled)
-	case w.wait != flow.ForInput:
-		w.cancel.PutOff(w.clock.Began()) // see checkCancel
 	}
 }
 

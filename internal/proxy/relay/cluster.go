@@ -2,9 +2,6 @@ package relay
 
 import "holdfast/internal/proxy/relay/failure"
 
-var errOtherCluster = failure.Explained(failure.New(failure.CodeAdminShutdown, "terminating connection because the cluster has been founded again"),
-	"The database may have been restored from a backup.", "Connect again.")
-
 // leaveCluster ends all that the relay has of a cluster in whose place another stands. That one's
 // log cannot judge a commit of this one, and its data may lack what a session has seen.
 func (r *Relay) leaveCluster() {
@@ -13,7 +10,7 @@ func (r *Relay) leaveCluster() {
 		if s.mayHaveCommitted() {
 			s.end(failure.CommitUnknown)
 		} else {
-			s.end(errOtherCluster)
+			s.end(failure.OtherCluster)
 		}
 	}
 	for _, b := range snapshot(r.backends) {

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -106,23 +105,8 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 	if texts == nil && !fetches {
 		return
 	}
-	s.mirrorNamedIn(slices.AppendSeq(texts, outline.BoundValues(bind)))
+	s.backend.statements.MirrorNamedIn((*preparing)(s), &s.statements, slices.AppendSeq(texts, outline.BoundValues(bind)))
 	s.watchStatements(stmts...)
-}
-
-// mirrorNamedIn gives the backend those of the session's statements that the texts may deallocate, or prepare again.
-func (s *Session) mirrorNamedIn(texts [][]byte) {
-	for _, text := range texts {
-		if text = bytes.ToLower(text); !bytes.Contains(text, []byte("deallocate")) && !bytes.Contains(text, []byte("prepare")) {
-			continue
-		}
-		words := bytes.FieldsFunc(text, func(r rune) bool { return r <= ' ' || r == ';' || r == '(' || r == '"' || r == '\'' || r == '$' })
-		for name := range s.statements.Named() {
-			if slices.ContainsFunc(words, func(word []byte) bool { return bytes.EqualFold(word, []byte(name)) }) {
-				s.backend.statements.Mirror((*preparing)(s), name, s.statements.Get([]byte(name)))
-			}
-		}
-	}
 }
 
 // watchStatements comes ahead of statements with hidden text, or with none ahead of deferred triggers. It has the

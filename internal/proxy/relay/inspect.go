@@ -9,13 +9,6 @@ import (
 // CountAgentCall counts a call that the World makes.
 func (r *Relay) CountAgentCall() { r.counters.AgentCalls++ }
 
-var waitNames = [...]string{
-	flow.Running: "active", flow.ForInput: "idle in transaction", flow.ForReplies: "active", flow.ForRoom: "active",
-	flow.ForPrimary: "waiting for a primary", flow.ForFresh: "waiting for a replica", flow.ForBackend: "waiting for a backend",
-	flow.ForPin: "waiting for a backend", flow.ForSafe: "waiting for the quorum", flow.ForVerdict: "recovering", flow.ForTask: "active", flow.ForParser: "active",
-	flow.ForHub: "waiting for a backend", flow.ForNews: "active", flow.ForDelegate: "active",
-}
-
 // Snapshot copies the relay's state, but for its sessions.
 func (r *Relay) Snapshot() oversight.Snapshot {
 	r.tick()
@@ -79,7 +72,7 @@ func (r *Relay) DescribeClients() []oversight.ClientInfo {
 		}
 		info.Application, _ = s.settings.Get("application_name")
 		if s.w != nil {
-			if info.State = waitNames[s.w.wait]; s.w.wait > flow.ForRoom {
+			if info.State = s.w.wait.State(); s.w.wait > flow.ForRoom {
 				info.Waiting = r.now - s.w.since
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/signals"
@@ -59,8 +60,7 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 		s.refuse(altersystem.ErrSpoilsSettings)
 		return false
 	}
-	if needs&effects.OwnDirectory != 0 && s.r.nodesShareFiles() {
-		s.refuse(errSharedDirectory)
+	if needs&effects.OwnDirectory != 0 && !s.take(flow.RefuseWith(limits.Tablespace(s.r.view.Nodes))) {
 		return false
 	}
 	if (needs|hidden)&effects.AltersSystem != 0 {

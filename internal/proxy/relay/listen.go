@@ -157,7 +157,7 @@ func (h *hub) broadcast(msg []byte) {
 // missNotifications ends a listener, without cutting into a request.
 func (s *Session) missNotifications() {
 	s.listening.Stop()
-	if s.doom.MissNotifications(errMissedNotifications); s.w == nil {
+	if s.doom.MissNotifications(listen.ErrMissed); s.w == nil {
 		s.end(s.doom.Cause())
 	}
 }

@@ -119,18 +119,12 @@ func (s *Session) settleReplay(inTime bool) {
 }
 
 // firstRun returns the queries of an attempt that is lost, or nil unless they tell all that it has locked.
-func (s *Session) firstRun() (queries []*effects.Query) {
+func (s *Session) firstRun() []*effects.Query {
 	w := s.w
 	if !s.keepsToRows() || !w.judgement.Complete() || replayqueue.CallsFunction(w.journal.In) {
 		return nil
 	}
-	for _, on := range w.judgement.Relied() {
-		if on.Changed(s.class.db.Copy) {
-			return nil
-		}
-		queries = append(queries, on.Query())
-	}
-	return queries
+	return w.judgement.Unchanged(s.class.db.Copy)
 }
 
 // keepsToRows reports whether the analyses that the attempt relies on tell all that it locks.

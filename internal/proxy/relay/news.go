@@ -4,18 +4,13 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/commit"
-	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
-	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
 )
 
 // A server's ReadyForQuery says that the session still has its advisory locks, and has been told of everything that was notified.
 // The proxy answers some requests itself, and a hub's backend is another connection. So a holder's request ends with a sign of life
 // from its backend (lifesigns.go), and a listener's with a round trip of the hub's, which all who are waiting share.
-
-var errMissedNotifications = failure.StateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")
 
 // mayEndRequest reports whether a ReadyForQuery would be true. If not, the session has ended, or the current step will run again.
 func (s *Session) mayEndRequest() bool {

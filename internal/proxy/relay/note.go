@@ -1,12 +1,9 @@
 package relay
 
 import (
-	"slices"
-
-	"holdfast/internal/proxy/relay/block"
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/sight"
-	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -53,13 +50,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.mayHaveDone(flags); flags&effects.Opaque != 0 {
 			s.backend.statements.Doubt()
 		}
-		risk := replay.Risk{Barrier: flags&effects.Opaque != 0}
-		if flags&effects.OwnTransaction != 0 && !w.inBlock() || flags&effects.Unparsed != 0 || st.Kind == effects.PrepareTransaction {
-			risk.Reach = replay.Itself
-		} else if flags&effects.Outside != 0 {
-			risk.Reach = replay.Outside
-		}
-		w.commit.Run(risk)
+		w.commit.Run(commit.RiskOf(st, flags, w.inBlock()))
 		w.mayKeepSnapshot(st.Isolation == effects.Snapshot)
 		w.triggers.Note(st)
 		s.noteBasis(st)
@@ -119,10 +110,4 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 // and in a failed block it is refused, or it is ROLLBACK TO.
 func (w *work) skips(st *effects.Statement) bool {
 	return st.Kind == effects.Prepare || w.Status() == wire.Failed && st.Flags&effects.Unparsed == 0
-}
-
-// precedesSnapshot reports whether a statement fails, or protects less, once the snapshot has been taken.
-func precedesSnapshot(st *effects.Statement) bool {
-	return st.IsLock || st.Isolation != effects.DefaultIsolation ||
-		st.IsSet && slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return slices.Contains(block.Characteristics[:], set.Name) })
 }

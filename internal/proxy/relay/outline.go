@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/shared/effects"
@@ -71,7 +72,7 @@ func (o *serving) Planning(of reuse.Aspect) uint64 {
 
 func (o *serving) RunsAsWritten(bind []byte) bool {
 	c := &o.w.Script
-	return c.Active() && c.Query().Statements[c.Next()].Kind == effects.Plain || bind != nil && (*Session)(o).runsToItsEnd(bind)
+	return c.Active() && c.Query().Statements[c.Next()].Kind == effects.Plain || bind != nil && frontend.RunsToItsEnd(bind, o.w.unread(), o.w.HasBlock())
 }
 
 func (o *serving) Hides(stmts []effects.Statement, bind []byte) bool {

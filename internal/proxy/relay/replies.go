@@ -223,7 +223,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		return
 	}
 	w.holdings.output.Forget()
-	if w.commit.Fail(); mayQuoteValue(code) {
+	if w.commit.Fail(); failure.MayQuoteValue(code) {
 		w.draws.NoteRows()
 	}
 	if e.role != exchange.Loan {

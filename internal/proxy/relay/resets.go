@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 
+	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
@@ -90,7 +91,7 @@ func (s *Session) checkSnapshot(stmts []effects.Statement) flow.Step {
 	}
 	// A client that has had no reply cannot tell when within its request the snapshot was taken.
 	tells := w.snapshot && w.journal.Told() && effects.AnyQuery(stmts) ||
-		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return precedesSnapshot(&st) })
+		slices.ContainsFunc(stmts, func(st effects.Statement) bool { return block.PrecedesSnapshot(&st) })
 	return w.putBack.Check(stmts, tells, s.mayStartOver(), s.pin != 0)
 }
 

@@ -7,23 +7,12 @@ import (
 	"holdfast/internal/shared/effects"
 )
 
-func (s *Session) noteSchemaDebts(o *takeover.End) {
-	w, d := s.w, &o.Debts
+func (w *work) noteSchemaDebts(db *database, o *takeover.End) {
+	d := &o.Debts
 	d.Changed, d.SetBack = w.flags&effects.Schema != 0 || w.schema.Publishing(), w.draws.OwesSetval(w.flags) || w.schema.Publishing()
-	if o.DoomIfCommitted != judgement.ErrLeftState {
-		return
+	if o.DoomIfCommitted == judgement.ErrLeftState {
+		d.NoteTexts(&w.judgement, db.Copy)
 	}
-	size := 0
-	for _, on := range w.judgement.Relied() {
-		if !on.MayHaveChanged(s.class.db.Copy) {
-			continue
-		}
-		if size += len(on.Text()); size > takeover.MaxQuery {
-			return
-		}
-		d.Texts, d.Names = append(d.Texts, string(on.Text())), append(d.Names, on.Query().Names()...)
-	}
-	d.Met = true
 }
 
 // paySchemaDebts is for a transaction that has committed. done is not called if the session has stopped waiting.

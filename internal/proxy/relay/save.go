@@ -221,7 +221,7 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 	if o.MayCommit() {
 		o.DoomIfCommitted = s.lostIfCommitted(o.Replied)
 	}
-	if s.noteSchemaDebts(o); o.Marked {
+	if s.w.noteSchemaDebts(s.class.db, o); o.Marked {
 		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
 		o.Doubt.Token = string(r.keeping.scratch)
 	}

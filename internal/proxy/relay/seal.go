@@ -109,12 +109,6 @@ func (w *work) assumeLateDraw() {
 	}
 }
 
-// mayQuoteValue reports whether an error can tell of a row: one of data, of a constraint or a view's check, or a function's own.
-func mayQuoteValue(code []byte) bool {
-	class := string(code[:min(2, len(code))])
-	return !failure.WorthRetrying(code) && class != "08" && class != "42" && class != "57"
-}
-
 // publishedSetval reports whether every proxy has given up its reservations. If not, acknowledge runs again when they have.
 func (s *Session) publishedSetval() bool {
 	w := s.w

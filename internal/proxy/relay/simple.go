@@ -68,7 +68,7 @@ func (s *Session) alone(st *effects.Statement) bool {
 	return st.Kind != effects.Plain || st.Needs&^effects.ConstantNeeds != 0 || st.Flags&(effects.CopyIn|effects.ResetsAll) != 0 ||
 		s.w.values.Keeps() ||
 		s.locks.MayBeLockStatement(st) || s.cursors.Any() && (st.Fetches || st.IsCursor || st.Flags == effects.PrimaryOnly|effects.Holds) ||
-		precedesSnapshot(st) || // what the proxy sends ahead of the next may take it
+		block.PrecedesSnapshot(st) || // what the proxy sends ahead of the next may take it
 		s.customs().MaySkipNew(st) || // its neighbours could keep it from having a marker
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
 }

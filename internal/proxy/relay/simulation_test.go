@@ -201,7 +201,7 @@ func (a *application) act(told verdicts, more bool) {
 	case a.statement != "":
 		if w.now-a.since > w.relay.cfg.Hold {
 			x := a.session.w
-			w.t.Fatalf("%q has no answer after %v: it is %s, and has counted %v", a.statement, w.now-a.since, waitNames[x.wait], x.clock.Waited())
+			w.t.Fatalf("%q has no answer after %v: it is %s, and has counted %v", a.statement, w.now-a.since, x.wait.State(), x.clock.Waited())
 		}
 	case len(a.plan) == 0 && more:
 		a.plan = a.draw(told)

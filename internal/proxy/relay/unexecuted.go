@@ -1,9 +1,7 @@
 package relay
 
 import (
-	"slices"
-
-	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -22,7 +20,7 @@ func (s *Session) noteUnexecuted(stmts []effects.Statement, bind, rest []byte) {
 	if body := s.executes(st); body != nil {
 		st, bind = &body[0], nil
 	}
-	if !changesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.Analyzer().Builtin() || outline.ExecutesNext(portal.String(), rest) {
+	if !custom.ChangesSettings(st) || st.Flags&effects.Unparsed != 0 || s.class.db.Analyzer().Builtin() || outline.ExecutesNext(portal.String(), rest) {
 		return
 	}
 	s.customs().NoteUnexecuted(st, bind)
@@ -37,11 +35,6 @@ func (w *work) noteFetchedPortals() {
 	}
 }
 
-func changesSettings(st *effects.Statement) bool {
-	return st.Flags&effects.Opaque != 0 || st.Splices || st.Traits&effects.SetsUnnamed != 0 ||
-		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local })
-}
-
 // typesKeepSettings refuses a statement whose parameter has a type that its analysis does not know of,
 // and whose check may change a setting. If it returns false, the session is waiting or the request has failed.
 func (s *Session) typesKeepSettings(st *session.Statement, stmts []effects.Statement) bool {
@@ -51,16 +44,6 @@ func (s *Session) typesKeepSettings(st *session.Statement, stmts []effects.State
 	}
 	written := s.w.judgement.Text()
 	q := s.analyze(text)
-	if s.w.judgement.LookUp(written); q == nil {
-		return false
-	}
-	types, own := &q.Statements[0], &stmts[0]
-	if types.Flags&^own.Flags&effects.Opaque != 0 || slices.ContainsFunc(types.Sets, func(set effects.Setting) bool { return !set.Local && !slices.Contains(own.Sets, set) }) {
-		s.refuse(errTypeSets)
-		return false
-	}
-	return true
+	s.w.judgement.LookUp(written)
+	return q != nil && s.take(custom.CheckTypes(&q.Statements[0], &stmts[0]))
 }
-
-var errTypeSets = failure.Explained(failure.New(failure.CodeUnsupported, "the check of a parameter's type may change the session"),
-	"The statement did not run. Only its Parse message names that type.", "Cast the parameter to it in the statement.")

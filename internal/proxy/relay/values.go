@@ -2,14 +2,12 @@ package relay
 
 import (
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
@@ -75,7 +73,7 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 
 func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
-	scope := effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}
+	scope := s.scope(lexing)
 	if st.Query != nil && st.Query.Narrowed() {
 		scope.Sight = s.sight()
 	}
@@ -98,19 +96,6 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 		}
 	})
 	return nil, false
-}
-
-// knownPath returns the session's search path, with $user spelled out if it can be. It is empty if it is not known.
-func (s *Session) knownPath() string {
-	w, path := s.w, s.class.db.orDefaultPath(s.searchPath())
-	_, hasRole := s.class.logins.Value("role")
-	switch {
-	case w.delta.Touches(outline.IsPath) || s.mayHaveOwnObjects():
-		return ""
-	case hasRole, slices.ContainsFunc(outline.Identity[:], s.settings.Has), w.delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }):
-		return path
-	}
-	return strings.ReplaceAll(path, "$user", s.class.User)
 }
 
 // admitValues comes just before a statement is executed. If it returns false, the transaction has failed.
@@ -163,7 +148,7 @@ func withCurrvals(s *Session, written func() []byte, stmts []effects.Statement, 
 	if !s.class.db.Analyzer().DefaultsToCurrval(w.query, lacked) {
 		return nil
 	}
-	return s.valuesRun().SpellCurrvals(written(), stmts, effects.Scope{Analyzer: s.class.db.Analyzer(), Lexing: lexing, Path: s.knownPath()}, &s.sequences, lacked)
+	return s.valuesRun().SpellCurrvals(written(), stmts, s.scope(lexing), &s.sequences, lacked)
 }
 
 // withGuard returns the text to send for statements that end at a place in the input, or nil for their own.
@@ -196,4 +181,11 @@ func (s *Session) guardedPiece(rewritten []byte, stmts []effects.Statement) []by
 		return rewritten
 	}
 	return s.w.withGuard(rewritten, s.statementText(s.w.Script.Next()), stmts, s.told.Lexing, s.w.Pos())
+}
+
+// scope is what the names in a text mean for the session.
+func (s *Session) scope(lexing effects.Lexing) effects.Scope {
+	c := s.class
+	path := sight.KnownPath(c.db.orDefaultPath(s.searchPath()), c.User, &c.logins, &s.settings, &s.w.delta, s.mayHaveOwnObjects())
+	return effects.Scope{Analyzer: c.db.Analyzer(), Lexing: lexing, Path: path}
 }

@@ -1,4 +1,4 @@
-// Package cancels remembers the cancel requests that have yet to take effect.
+// Package cancels says what a cancel request does, and remembers those that have yet to take effect.
 package cancels
 
 import (

@@ -93,3 +93,13 @@ func If(needed bool, kind Kind) Step {
 	}
 	return Step{Kind: kind}
 }
+
+var waitNames = [...]string{
+	Running: "active", ForInput: "idle in transaction", ForReplies: "active", ForRoom: "active",
+	ForPrimary: "waiting for a primary", ForFresh: "waiting for a replica", ForBackend: "waiting for a backend",
+	ForPin: "waiting for a backend", ForSafe: "waiting for the quorum", ForVerdict: "recovering", ForTask: "active", ForParser: "active",
+	ForHub: "waiting for a backend", ForNews: "active", ForDelegate: "active",
+}
+
+// State is what the console shows for a session in that wait.
+func (w Wait) State() string { return waitNames[w] }

@@ -75,3 +75,23 @@ func RunsMore(input []byte, inRead bool) bool {
 	}
 	return false
 }
+
+// RunsToItsEnd reports whether the portal of the Bind that begins the input is executed next, and is then done with.
+func RunsToItsEnd(bind, input []byte, inBlock bool) bool {
+	head, executed := wire.Body(bind), false
+	portal := head.String()
+	for msg := range wire.Messages(input[len(bind):]) {
+		switch body := wire.Body(msg); {
+		case msg[0] == wire.Describe, msg[0] == wire.Close:
+		case executed:
+			return msg[0] == wire.Sync && !inBlock
+		case msg[0] != wire.Execute || !slices.Equal(body.String(), portal):
+			return false
+		case body.Int32() == 0:
+			return true
+		default:
+			executed = true
+		}
+	}
+	return false
+}

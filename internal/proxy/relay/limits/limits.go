@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
@@ -70,4 +71,15 @@ func Settings(limit int, has *session.Settings, changes *session.Delta, stmts []
 // Oversized is the error of a message that is longer than the limit.
 func Oversized(limit int) *wire.Error {
 	return failure.Limit("the size of the message in bytes", limit)
+}
+
+var errSharedDirectory = failure.Explained(failure.New(failure.CodeUnsupported, "a tablespace cannot be created while several nodes run on one host"),
+	"They would all keep it in the same directory, and overwrite each other's files.", "Give each node a host or a container of its own.")
+
+// Tablespace returns the refusal of a new one, if those nodes cannot have it.
+func Tablespace(nodes []control.Node) *wire.Error {
+	if slices.ContainsFunc(nodes, func(n control.Node) bool { return n.SharesFiles }) {
+		return errSharedDirectory
+	}
+	return nil
 }

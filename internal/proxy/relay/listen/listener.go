@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -200,3 +201,6 @@ func (l *Listener[S, W]) Describe() []map[string]string {
 	}
 	return list
 }
+
+// ErrMissed ends a listener that cannot be sure to have had every notification.
+var ErrMissed = failure.StateLost(replay.Listener, session.Channels.String()+"; it may have missed notifications")

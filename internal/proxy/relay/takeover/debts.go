@@ -1,0 +1,21 @@
+package takeover
+
+import (
+	"holdfast/internal/proxy/relay/catalog"
+	"holdfast/internal/proxy/relay/judgement"
+)
+
+// NoteTexts keeps those of an attempt's texts that a successor must judge again, if there is room for all.
+func (d *SchemaDebts) NoteTexts(j *judgement.Attempt, db *catalog.Copy) {
+	size := 0
+	for _, on := range j.Relied() {
+		if !on.MayHaveChanged(db) {
+			continue
+		}
+		if size += len(on.Text()); size > MaxQuery {
+			return
+		}
+		d.Texts, d.Names = append(d.Texts, string(on.Text())), append(d.Names, on.Query().Names()...)
+	}
+	d.Met = true
+}
