@@ -108,7 +108,7 @@ func (s *Session) fail(e *wire.Error) {
 	if e.Severity == wire.SeverityFatal {
 		fatal = e
 	}
-	if w := s.w; w.started && !w.replica && w.commit.Ending() && s.mayHaveWrittenUnmarked() {
+	if w := s.w; w.started && !w.replica && w.commit.Ending() && s.w.mayHaveWrittenUnmarked(s.class.db) {
 		w.commit.Run(replay.Risk{Reach: replay.Itself})
 	}
 	if s.withdraw(fatal) {

@@ -34,16 +34,16 @@ func (s *Session) assignLocally() bool {
 		return true
 	}
 	s.carrying().KeepConstants(stmts, list)
-	s.completeSets(len(list))
+	s.w.completeSets(len(list))
 	s.deliverLocal() // a checkpoint has the values from now on, and not the replies that are held
 	c.RunTo(len(stmts))
 	return true
 }
 
 // completeSetsBefore answers the proxy's SETs that come before the last so many of the backend's.
-func (s *Session) completeSetsBefore(left int) {
-	if d := s.w.Script.Sets(); d != nil {
-		s.completeSets(d.RunBefore(left))
+func (w *work) completeSetsBefore(left int) {
+	if d := w.Script.Sets(); d != nil {
+		w.completeSets(d.RunBefore(left))
 	}
 }
 
@@ -59,8 +59,8 @@ func (s *Session) keepNamesBefore(left int) {
 	}
 }
 
-func (s *Session) completeSets(n int) {
+func (w *work) completeSets(n int) {
 	for range n {
-		s.w.out.Complete("SET")
+		w.out.Complete("SET")
 	}
 }

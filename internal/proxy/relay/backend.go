@@ -281,7 +281,7 @@ func (b *Backend) stream(p []byte, midMessage bool) {
 		s.w.draws.NoteRows()
 		s.w.noteReplyTo(b.queue.Front())
 		if e := b.queue.Front(); e.values != 0 {
-			s.noteValues(e, p, true)
+			s.w.noteValues(s.r.cfg.MaxJournal, e, p, true)
 		}
 		if s.pass(p, midMessage); b.rest == 0 && s.backend == b && (s.client.Torn() || s.w.out.Offered()) {
 			s.deliverPart(false) // until it has the rest, the client can be told nothing

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
+	"holdfast/internal/proxy/route"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -76,16 +77,15 @@ func (s *Session) compareNames() {
 }
 
 // skipsCatalog reports whether a request that has had its replies need not wait for the catalog.
-func (s *Session) skipsCatalog() bool {
-	w := s.w
+func (w *work) skipsCatalog(frontier *route.Frontier) bool {
 	return w.caughtUp.Behind(&w.basis) && w.flight.Pending() == 0 && w.HasBlock() && w.backendStatus != wire.Idle && !w.commit.Ending() &&
-		w.caughtUp.SkipsCatalog(&w.journal, w.out.Bytes(), w.backendStatus, &s.r.frontier)
+		w.caughtUp.SkipsCatalog(&w.journal, w.out.Bytes(), w.backendStatus, frontier)
 }
 
 // basisHolds comes when a replay has had its replies. If it returns false, the session is waiting, or the transaction has failed.
 func (s *Session) basisHolds() bool {
 	w := s.w
-	if !w.tenure.OwesComparison() || s.skipsCatalog() {
+	if !w.tenure.OwesComparison() || s.w.skipsCatalog(&s.r.frontier) {
 		return true
 	}
 	if s.awaitsSchema() {

@@ -44,12 +44,6 @@ func (r *Relay) LinkOf(key control.CancelKey) Link {
 	return nil
 }
 
-func (s *Session) takeEarlyCancel() {
-	if by, came := s.r.keeping.early.Take(s.key); came {
-		s.r.CancelBegunBy(s.key, by)
-	}
-}
-
 func (s *Session) cancel() {
 	w, b := s.w, s.backend
 	s.kept.Touch()

@@ -107,7 +107,7 @@ func (s *Session) beginBlock(st *effects.Statement) bool {
 		w.rebegun = false
 	}
 	if w.BeginBlock(block.Begin{Statement: begin, Effects: st}) {
-		s.startBlockClock(0)
+		s.w.startBlockClock(s.r.now)
 	}
 	w.backendBlock.Yield()
 	if st.Kind == effects.StartTransaction {
@@ -216,7 +216,7 @@ func (s *Session) leaveBlock(chain bool) {
 	w.portals.Clear()
 	w.lost.Forget()
 	w.LeaveBlock(chain)
-	s.startBlockClock(0)
+	s.w.startBlockClock(s.r.now)
 }
 
 func (s *Session) deallocate(q *effects.Query, st *effects.Statement, more bool) bool {
@@ -294,7 +294,7 @@ func (s *Session) executed(e *expect) {
 	if s.noteMade(e, st); st.SetsSure && st.Kind != effects.Prepare {
 		s.customs().ProveSets(st, int(e.changes))
 	}
-	s.completeSetsBefore(len(e.fx) - 1)
+	s.w.completeSetsBefore(len(e.fx) - 1)
 	if len(e.fx) > 1 {
 		e.fx = e.fx[1:]
 	}

@@ -37,7 +37,7 @@ func (s *Session) cursorCommand(q *effects.Query, stmts []effects.Statement, mor
 		return true, false
 	case command.Verb == effects.CloseCursor:
 		if w := s.w; w.HasBlock() && !w.snapshotTaken && !c.Returned {
-			if !s.take(s.checkFetchedEarly()) || !s.join(q, more) {
+			if !s.take(s.w.checkFetchedEarly()) || !s.join(q, more) {
 				return true, false
 			}
 			s.takeSnapshot()
@@ -182,8 +182,8 @@ func (s *Session) giveUpSnapshot() {
 }
 
 // checkFetchedEarly comes before a statement for which the server takes the snapshot.
-func (s *Session) checkFetchedEarly() flow.Step {
-	if w := s.w; w.fetchedEarly && w.snapshot && !w.putBack.Queried() && w.Status() != wire.Failed && w.journal.Told() {
+func (w *work) checkFetchedEarly() flow.Step {
+	if w.fetchedEarly && w.snapshot && !w.putBack.Queried() && w.Status() != wire.Failed && w.journal.Told() {
 		return flow.RefuseWith(cursors.ErrFetchedEarly)
 	}
 	return flow.Step{}

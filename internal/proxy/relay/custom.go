@@ -161,7 +161,7 @@ func (s *Session) noteUnnamed(st *effects.Statement, bind []byte) {
 	if s.class.db.Analyzer().Builtin() {
 		return
 	}
-	text, hidden := &s.w.holdings.text, st.Splices && s.hidesText(st, bind)
+	text, hidden := &s.w.holdings.text, st.Splices && s.w.hidesText(s.class.db.Analyzer(), st, bind)
 	can := s.customs().NoteUnnamed(st, bind, hidden)
 	text.watch.NoteRun(st, hidden || text.ran && st.Fetches)
 	text.unasked = text.unasked || can.Text || text.ran && st.Fetches

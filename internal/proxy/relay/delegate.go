@@ -54,11 +54,12 @@ func (s *Session) delegate(read singleRead) {
 }
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.
-func (s *Session) leaveToOwner() {
+func (d *delegate) leaveToOwner() {
+	s := d.session
 	if s.w.avoid.Stacks() && s.w.history.Recovered() { // it has run, and failed or was too large
-		s.serves.owner.class.undelegated.Add(s.serves.read.query, s.r.now)
+		d.owner.class.undelegated.Add(d.read.query, s.r.now)
 	}
-	s.serves.GiveUp()
+	d.GiveUp()
 	s.park(flow.ForDelegate)
 }
 

@@ -48,9 +48,9 @@ func (s *Session) outlastsBlock() bool {
 	return s.closed
 }
 
-// startBlockClock notes the start of a block, which a replay does not move. It has an age if an earlier worker has begun it.
-func (s *Session) startBlockClock(age time.Duration) {
-	if !s.w.journal.Verifying() {
-		s.w.blockAt = s.r.now - age
+// startBlockClock notes the start of a block, which a replay does not move. An earlier worker may have begun it.
+func (w *work) startBlockClock(at time.Duration) {
+	if !w.journal.Verifying() {
+		w.blockAt = at
 	}
 }

@@ -32,7 +32,7 @@ func (s *Session) checkExposure(stmts []effects.Statement, bind []byte) flow.Ste
 		run := exposure.Of(&stmts[i], s.flagsOf(&stmts[i]), s.executes(&stmts[i]))
 		if run.Exposes() {
 			needs.AddExposing(run, exposure.Doubts{
-				HidesText: run.Runs().Splices && s.hidesText(run.Runs(), bind), ChangedWait: w.delta.Touches(exposure.IsCommitWait), UnknownSettings: w.doubts.Opaque() || s.pin == session.Unnamed,
+				HidesText: run.Runs().Splices && s.w.hidesText(s.class.db.Analyzer(), run.Runs(), bind), ChangedWait: w.delta.Touches(exposure.IsCommitWait), UnknownSettings: w.doubts.Opaque() || s.pin == session.Unnamed,
 			})
 		}
 		if run.Sends(inReach, inReach && s.unseen(run.Runs())) && !w.skips(run.Runs()) {

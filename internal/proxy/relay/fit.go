@@ -23,7 +23,7 @@ func (s *Session) checkFit(r *reuse.Request, stmts []effects.Statement, bind []b
 	if v := b.reuse.CheckTemporarySchema(r, stmts); v.Kind != flow.Proceed {
 		return v
 	}
-	if next := s.checkText(stmts); next.Kind != flow.Proceed {
+	if next := s.w.checkText(stmts); next.Kind != flow.Proceed {
 		return next
 	}
 	if next := s.checkShadowed(stmts); next.Kind != flow.Proceed {

@@ -65,9 +65,8 @@ func (s *Session) gotWatched(answer exchange.Reading, row *wire.Reader) {
 }
 
 // hidesText reports whether a statement's free text may be more than plain words and constants.
-func (s *Session) hidesText(st *effects.Statement, bind []byte) bool {
-	a := s.class.db.Analyzer()
-	hides := !st.SplicesGiven || a.CallsIn(s.w.running()) > 1
+func (w *work) hidesText(a *effects.Analyzer, st *effects.Statement, bind []byte) bool {
+	hides := !st.SplicesGiven || a.CallsIn(w.running()) > 1
 	for value := range outline.BoundValues(bind) {
 		hides = hides || a.CallsIn(value) > 0
 	}
@@ -89,7 +88,7 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 		if body != nil && body[0].Splices {
 			st, own = &body[0], append(own, s.statements.Get([]byte(st.Name)).Written())
 		}
-		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.hidesText(st, bind) && own == nil {
+		if fetches = fetches || st.Fetches && s.w.holdings.text.ran || s.w.firesText(st); !st.Splices || s.w.skips(st) || !s.w.hidesText(s.class.db.Analyzer(), st, bind) && own == nil {
 			continue
 		}
 		if c := &s.w.Script; c.Active() && c.Message()[0] == wire.Query {
@@ -128,8 +127,7 @@ func (s *Session) askWhatTextHolds() {
 }
 
 // gotWhatTextHolds takes either answer. The proxy cannot move a channel on which the backend itself listens.
-func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
-	w, b := s.w, s.backend
+func (l *leftBehind) gotWhatTextHolds(b *Backend, role exchange.Role, row *wire.Reader) {
 	if role == exchange.Epilogue {
 		b.reuse.GotHoldings(*row)
 	}
@@ -141,8 +139,8 @@ func (s *Session) gotWhatTextHolds(role exchange.Role, row *wire.Reader) {
 	if listens || len(prepared) > 0 {
 		found = session.Unnamed
 	}
-	if w.holdings.text.found = found; role == exchange.Epilogue {
-		w.holdings.Got(found)
+	if l.text.found = found; role == exchange.Epilogue {
+		l.Got(found)
 	}
 }
 

@@ -125,7 +125,7 @@ func (s *Session) weigh(q *effects.Query, text []byte) {
 // may have done beyond their analyses. If it returns false, the session is waiting, or has left its backend.
 func (s *Session) judgedAgain() bool {
 	r, w, db := s.r, s.w, s.class.db
-	if s.skipsCatalog() {
+	if s.w.skipsCatalog(&s.r.frontier) {
 		return true
 	}
 	j := &w.judgement

@@ -12,7 +12,7 @@ import (
 // Closed says that the client's connection has ended.
 func (s *Session) Closed() {
 	s.r.tick()
-	if s.closed || !s.mayYetCommit() {
+	if s.closed || s.w == nil || s.told == nil || !s.w.mayYetCommit() {
 		s.dropTemporaries()
 		s.close()
 		return
@@ -27,11 +27,7 @@ func (s *Session) Closed() {
 }
 
 // mayYetCommit reports whether the input that is left could end in a commit that matters.
-func (s *Session) mayYetCommit() bool {
-	w := s.w
-	if w == nil || s.told == nil {
-		return false
-	}
+func (w *work) mayYetCommit() bool {
 	at := &w.cursor
 	if w.journal.Verifying() {
 		at = w.frozen.Place()

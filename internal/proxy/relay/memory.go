@@ -127,8 +127,8 @@ func (s *Session) skipOversized(n int, why *wire.Error) []byte {
 }
 
 // whyOversized allows for a client that sends such a type itself.
-func (s *Session) whyOversized() *wire.Error {
-	return cmp.Or(s.w.oversized, limits.Oversized(s.r.cfg.MaxMessage))
+func (w *work) whyOversized(most int) *wire.Error {
+	return cmp.Or(w.oversized, limits.Oversized(most))
 }
 
 // staysPut reports whether some input is large, and in memory that will never be used again.

@@ -19,7 +19,7 @@ import (
 // enqueue has the session wait for a backend on the primary.
 func (s *Session) enqueue() {
 	if s.serves != nil {
-		s.leaveToOwner()
+		s.serves.leaveToOwner()
 	} else if s.take(s.checkVisible()) {
 		s.ask(pool.Request{Line: &s.class.Primary})
 	}

@@ -32,8 +32,8 @@ func lexingOf(s *Session) effects.Lexing {
 }
 
 // checkText refuses statements that cannot go as they are written.
-func (s *Session) checkText(stmts []effects.Statement) flow.Step {
-	switch w := s.w; {
+func (w *work) checkText(stmts []effects.Statement) flow.Step {
+	switch {
 	case !effects.ShowsText(stmts):
 	case effects.AnyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
 		return flow.RefuseWith(errTextNeedsCut)

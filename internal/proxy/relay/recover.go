@@ -134,7 +134,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		s.timing().NoteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
 	}
 	s.timing().LimitRecovery(w.owesClient(), &w.hold)
-	if !b.replica && s.mayHaveWrittenUnmarked() {
+	if !b.replica && s.w.mayHaveWrittenUnmarked(s.class.db) {
 		w.commit.Run(replay.Risk{Reach: replay.Itself})
 	}
 	w.commit.Lose()
@@ -153,8 +153,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 }
 
 // mayHaveWrittenUnmarked reports whether what was sent as a read may have run a new definition of a function, and committed.
-func (s *Session) mayHaveWrittenUnmarked() bool {
-	w, db := s.w, s.class.db
+func (w *work) mayHaveWrittenUnmarked(db *database) bool {
 	switch {
 	case !w.history.Unmarked() || w.HasBlock() || w.commit.Token != 0:
 		return false

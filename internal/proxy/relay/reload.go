@@ -27,8 +27,8 @@ func (s *Session) askLoadTime(name []byte, st *session.Statement, rest []byte) {
 }
 
 // gotLoadTime takes the answer.
-func (s *Session) gotLoadTime(st *session.Statement, value []byte) {
-	b, r := s.backend, &s.class.db.reloads
+func (b *Backend) gotLoadTime(st *session.Statement, value []byte) {
+	r := &b.class.db.reloads
 	if r.Hear(b.id.Node, value, st.Made) && b.statements.Has(st.Alias) && !st.Beside {
 		b.statements.ParsedIn(st.Alias, r.Period()) // that Parse has just made it
 	}

@@ -37,7 +37,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 		w.noteReplyTo(e)
 	}
 	if e.values != 0 {
-		s.noteValues(e, msg, msg[0] == wire.DataRow)
+		s.w.noteValues(s.r.cfg.MaxJournal, e, msg, msg[0] == wire.DataRow)
 	}
 	if s.pass(msg, false); s.backend != b {
 		return // a replay has diverged
@@ -91,7 +91,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	}
 	switch row.Uint16(); e.reads {
 	case exchange.SettingValue:
-		s.gotValues(e.name, &row)
+		w.gotValues(s.backend, e.name, &row)
 	case exchange.PrivilegedValue:
 		if !s.carrying().GotPrivileged(e.name, row.Value()) {
 			w.epilogue.Fail()
@@ -116,7 +116,7 @@ func (s *Session) read(e *expect, msg []byte) {
 	case exchange.TransactionFacts:
 		s.gotFacts(*e, &row)
 	case exchange.ConfigLoadTime:
-		s.gotLoadTime(e.st, row.Value())
+		s.backend.gotLoadTime(e.st, row.Value())
 	case exchange.ReloadHeeded:
 		s.heededReload(e.oid, row.Value())
 	case exchange.SchemaClosed:
@@ -147,7 +147,7 @@ func (s *Session) read(e *expect, msg []byte) {
 		s.backend.reuse.GotHoldings(row)
 		w.holdings.Got(leftover.In(&row))
 	case exchange.HoldingsOfText:
-		s.gotWhatTextHolds(e.role, &row)
+		w.holdings.gotWhatTextHolds(s.backend, e.role, &row)
 	case exchange.ChannelsAfterText:
 		s.gotChannels(row.Value())
 	case exchange.ModulesBeforeText, exchange.ModulesAfterText, exchange.SeedSown, exchange.SeedSampled, exchange.SeedRestored:

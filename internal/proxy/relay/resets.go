@@ -83,7 +83,7 @@ func (s *Session) putBackBefore(stmts []effects.Statement, onlyParsed bool) {
 // checkSnapshot starts the transaction over before its client could tell that a query has put a value back, or before it no longer can.
 func (s *Session) checkSnapshot(stmts []effects.Statement) flow.Step {
 	w := s.w
-	if next := s.checkFetchedEarly(); next.Kind != flow.Proceed && effects.AnyQuery(stmts) {
+	if next := s.w.checkFetchedEarly(); next.Kind != flow.Proceed && effects.AnyQuery(stmts) {
 		return next
 	}
 	if !w.putBack.TookSnapshot() || w.Status() == wire.Failed {

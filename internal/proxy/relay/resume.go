@@ -70,7 +70,9 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 		if h.Adopt(&w.clock, w.unread(), r.now, r.limits(), r.world); h.Cancelled && w.clock.Began() != 0 {
 			w.cancel.PutOff(w.clock.Began())
 		}
-		s.takeEarlyCancel()
+		if by, came := r.keeping.early.Take(s.key); came {
+			r.CancelBegunBy(s.key, by)
+		}
 		w.clock.WaitUntil(r.now + h.TimeForVerdict(r.limits()))
 		s.guarded(func() { s.judgeInherited(h, waiting) })
 	}
@@ -81,7 +83,7 @@ func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(
 func (s *Session) goTo(at *takeover.Place, input int, t *takeover.Times) {
 	place := at.Restore(input, sqlBegin, s.r.own.Of)
 	if s.w.standAt(&place); at.Block {
-		s.startBlockClock(t.BlockAge(s.r.world))
+		s.w.startBlockClock(s.r.now - t.BlockAge(s.r.world))
 	}
 }
 

@@ -11,10 +11,9 @@ func (w *work) runsAhead(end int) bool {
 }
 
 // runAhead takes the message that has just been sent for the end of the client's request.
-func (s *Session) runAhead() {
-	queue := &s.backend.queue
-	queue.At(queue.Len() - 1).readAs(exchange.RequestEnded)
-	s.w.ahead.Sent()
+func (w *work) runAhead(b *Backend) {
+	b.queue.At(b.queue.Len() - 1).readAs(exchange.RequestEnded)
+	w.ahead.Sent()
 }
 
 // requestEnded takes the end of that message's replies.

@@ -133,7 +133,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 
 // Unfinished reports whether a successor would have something to carry out, though the client has hung up.
 func (s *Session) Unfinished() bool {
-	return !s.closed && (s.mayYetCommit() || s.kept.Heir().Waits() && s.kept.Heir().Restarts)
+	return !s.closed && (s.w != nil && s.told != nil && s.w.mayYetCommit() || s.kept.Heir().Waits() && s.kept.Heir().Restarts)
 }
 
 // NeedsInput reports whether the session can do no more without its client.
@@ -210,7 +210,7 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 	r, w, k, b := s.r, s.w, s.kept, s.kept.Backend()
 	c := &w.commit
 	o.Note(c, takeover.Ending{
-		Sent: b != nil, MayHaveWritten: b != nil && !b.replica && s.mayHaveWrittenUnmarked(), MayLock: b != nil && !b.replica && !w.plan.Read() && w.released == nil,
+		Sent: b != nil, MayHaveWritten: b != nil && !b.replica && s.w.mayHaveWrittenUnmarked(s.class.db), MayLock: b != nil && !b.replica && !w.plan.Read() && w.released == nil,
 		Closed: w.closedBy != nil, ActsOutside: w.flags&effects.Outside != 0, Showable: !w.out.Unproven() && (!w.draws.MayShow() || w.out.Len() == 0),
 		ReplyWhole: w.flight.Asked() == 0 && !w.mayLackNotices() && !w.erred && w.refused == nil && w.out.Len() <= takeover.MaxReply && !live.Script.Unfinished() && (w.closedBy == nil || !w.closedBy.Chain) && k.HasValues(),
 	})

@@ -330,9 +330,9 @@ func (s *Session) dispatch(msg []byte) {
 	case wire.Query, wire.FunctionCall:
 		s.w.StartScript(script.Of(msg))
 	case frontend.OversizedSimple:
-		s.w.StartScript(script.Refused(msg, s.whyOversized()))
+		s.w.StartScript(script.Refused(msg, s.w.whyOversized(s.r.cfg.MaxMessage)))
 	case frontend.OversizedExtended:
-		s.refuse(s.whyOversized())
+		s.refuse(s.w.whyOversized(s.r.cfg.MaxMessage))
 	case wire.Parse:
 		s.parse(msg)
 	case wire.Bind:
@@ -364,7 +364,7 @@ func (s *Session) sync(msg []byte) {
 		s.commit(nil)
 	case w.flight.Open() && w.runsAhead(w.Pos()+len(msg)):
 		s.sendClose('S', exchange.NoStatement, exchange.Support)
-		s.runAhead()
+		s.w.runAhead(s.backend)
 		w.Consume(len(msg))
 	case w.flight.Open(), w.flight.Pending() > 0:
 		s.sendAtRequestEnd()

@@ -20,13 +20,12 @@ func (o *sender) Ask(st *session.Statement, role exchange.Role, reads exchange.R
 }
 
 // gotValues takes the row that answers one statement of setbatch.Read.
-func (s *Session) gotValues(names string, row *wire.Reader) {
-	w := s.w
+func (w *work) gotValues(b *Backend, names string, row *wire.Reader) {
 	for name := range setbatch.Names(names) {
 		if value := row.Value(); value != nil {
-			w.delta.Read(name, new(s.r.texts.Share(value)))
+			w.delta.Read(name, new(b.r.texts.Share(value)))
 		} else if w.delta.Read(name, nil); !w.seat.Followed() { // the next session may have been sent it since
-			s.backend.reuse.NoteAbsent(name)
+			b.reuse.NoteAbsent(name)
 		}
 	}
 }

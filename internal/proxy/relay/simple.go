@@ -126,7 +126,7 @@ func (s *Session) runPiece() {
 		}
 	}
 	s.noteRun(stmts, nil)
-	s.completeSetsBefore(len(stmts))
+	s.w.completeSetsBefore(len(stmts))
 	joined := w.flight.Implicit() && !w.inBlock()
 	s.forward(piece.Message).wants(want{fx: stmts, values: values, lock: lock})
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
@@ -141,7 +141,7 @@ func (s *Session) runPiece() {
 	s.followIntrospection(stmts)
 	switch {
 	case last && !w.flight.Open() && replayqueue.LeavesBlockAsItIs(&stmts[0]) && w.runsAhead(w.Pos()):
-		s.runAhead()
+		s.w.runAhead(s.backend)
 		s.closeScript()
 	case stmts[0].Flags&(effects.CopyIn|effects.Unparsed) != 0:
 		s.endSegment()

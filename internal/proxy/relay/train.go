@@ -9,7 +9,7 @@ func (s *Session) joinNext(sync []byte) bool {
 		return false
 	}
 	s.send(syncMessage, exchange.Support)
-	s.runAhead()
+	s.w.runAhead(s.backend)
 	s.r.watchStack(s.backend)
 	s.r.counters.Stacked++
 	w.Consume(len(sync))

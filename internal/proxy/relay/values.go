@@ -123,11 +123,10 @@ func (s *Session) prepareKept(text []byte, st *session.Statement, stmts []effect
 }
 
 // noteValues takes a reply to a client's statement, or part of a row, before it joins the output.
-func (s *Session) noteValues(e *expect, p []byte, isRow bool) {
-	w := s.w
+func (w *work) noteValues(most int, e *expect, p []byte, isRow bool) {
 	end := w.journal.Passed() + w.out.Len() + len(p)
 	if isRow {
-		w.values.Rows(e.values, p, end, s.r.cfg.MaxJournal)
+		w.values.Rows(e.values, p, end, most)
 	} else if p[0] == wire.CommandComplete {
 		tag := wire.Body(p)
 		if w.values.Completed(e.values, tag.String(), end); len(e.fx) > 1 {
