@@ -137,12 +137,13 @@ func (s *Session) openBlock() {
 }
 
 // gotIsolation takes the level at which the backend has begun the transaction.
-func (s *Session) gotIsolation(level []byte) {
-	if w := s.w; block.IsSnapshot(string(level)) {
+func (w *work) gotIsolation(level []byte) flow.Step {
+	if block.IsSnapshot(string(level)) {
 		if w.snapshot = true; w.history.RanBefore() && w.journal.Verifying() {
-			s.fail(failure.NotReplayed(replay.SnapshotIsolation))
+			return flow.GiveUpWith(failure.NotReplayed(replay.SnapshotIsolation))
 		}
 	}
+	return flow.Step{}
 }
 
 // failBlock makes the backend's new block a failed one, as the client's is. The

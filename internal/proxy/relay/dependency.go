@@ -2,6 +2,7 @@ package relay
 
 import (
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/tenure"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
@@ -62,12 +63,11 @@ func (s *Session) noteSuspended(e *expect) {
 	}
 }
 
-// mayFetch comes just before an Execute is sent.
-func (s *Session) mayFetch(name []byte, limit int) bool {
-	w, p := s.w, s.w.portals.Get(name)
+// checkFetch comes just before an Execute is sent. seen is from surelySeen.
+func (w *work) checkFetch(name []byte, limit int, seen control.LSN) flow.Step {
+	p := w.portals.Get(name)
 	if cause := w.basis.FetchRefusal(); cause != "" && p != nil && p.Sent() && p.Replayed {
-		s.fail(failure.NotReplayed(cause))
-		return false
+		return flow.GiveUpWith(failure.NotReplayed(cause))
 	}
 	if p != nil && p.Sent() || limit > 0 && (limit > 1 || len(name) > 0) {
 		w.basis.FetchesInParts()
@@ -76,10 +76,10 @@ func (s *Session) mayFetch(name []byte, limit int) bool {
 		p.Execute()
 	}
 	if p != nil && limit > 0 {
-		w.tenure.MayCut(p.Query.Statements, s.r.surelySeen())
+		w.tenure.MayCut(p.Query.Statements, seen)
 	}
 	if len(name) > 0 { // it may be a cursor's
 		w.draws.RunCursors(w.owesNoReply())
 	}
-	return true
+	return flow.Step{}
 }

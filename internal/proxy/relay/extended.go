@@ -280,7 +280,7 @@ func (s *Session) execute(msg []byte) {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.mayFetch(name, limit) || !s.admitValues(bound.Plan) {
+	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.take(w.checkFetch(name, limit, s.r.surelySeen())) || !s.take(w.checkValues(bound.Plan, &s.sequences)) {
 		return
 	}
 	w.Consume(len(msg))

@@ -43,17 +43,17 @@ func (s *Session) gotFacts(e expect, row *wire.Reader) {
 		case probe.Invalidated:
 			row.Value() // the backend has taken it
 		case probe.Isolation:
-			s.gotIsolation(row.Value())
+			s.take(w.gotIsolation(row.Value()))
 		case probe.XID, probe.XIDIfAssigned:
 			w.tenure.GotXID(row.Value())
 		case probe.StartTime:
 			w.values.Began(row.Value())
 		case probe.LoadedAt:
-			if at := row.Value(); e.facts&probe.SettingsHash != 0 {
-				s.gotLoadedAt(at, row.Value())
-			} else {
-				s.gotLoadedAt(at, nil)
+			at, hash := row.Value(), []byte(nil)
+			if e.facts&probe.SettingsHash != 0 {
+				hash = row.Value()
 			}
+			s.take(w.gotLoadedAt(b, &s.class.sets, at, hash))
 		case probe.Snapshot:
 			w.tenure.GotSnapshot(row.Value())
 		case probe.LastValue:

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/relay/commit"
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/judgement"
@@ -20,17 +19,6 @@ import (
 type turns struct {
 	replays replayqueue.Queue[*Session]
 	claims  []*lockClaim
-}
-
-// gotWriteSettings takes their hash.
-func (s *Session) gotWriteSettings(hash []byte) {
-	if len(hash) != 8 {
-		return
-	}
-	s.w.own.Note(exchange.HeardSettings)
-	if cause := s.w.tenure.WritesUnder(&s.w.basis, [8]byte(hash)); cause != "" {
-		s.fail(failure.NotReplayed(cause))
-	}
 }
 
 // noteAnswered follows the last reply to what has been sent, if the transaction is still open.

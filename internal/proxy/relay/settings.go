@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/relay/eager"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/relay/settings"
@@ -103,10 +104,16 @@ func (s *Session) keepChanges(held *session.Settings) {
 }
 
 // gotLoadedAt takes when the backend last loaded its configuration, and the hash of its settings if that follows in the row.
-func (s *Session) gotLoadedAt(at, hash []byte) {
-	if hash, known := s.backend.given.GotLoadedAt(at, hash, &s.w.sets, &s.class.sets); known {
-		s.gotWriteSettings(hash)
+func (w *work) gotLoadedAt(b *Backend, shared *settings.Shared, at, hash []byte) flow.Step {
+	hash, known := b.given.GotLoadedAt(at, hash, &w.sets, shared)
+	if !known || len(hash) != 8 {
+		return flow.Step{}
 	}
+	w.own.Note(exchange.HeardSettings)
+	if cause := w.tenure.WritesUnder(&w.basis, [8]byte(hash)); cause != "" {
+		return flow.GiveUpWith(failure.NotReplayed(cause))
+	}
+	return flow.Step{}
 }
 
 func (s *Session) hasRoomToPin() bool { return s.pin != 0 || s.r.pinned < pool.Most(s.r.view.Share) }

@@ -105,7 +105,7 @@ func (s *Session) runPiece() {
 		return
 	}
 	plan, ok := s.planPiece(stmts)
-	if !ok || !s.lendNeeds(stmts, nil) || !s.admitValues(plan) {
+	if !ok || !s.lendNeeds(stmts, nil) || !s.take(w.checkValues(plan, &s.sequences)) {
 		return
 	}
 	if !w.inBlock() {

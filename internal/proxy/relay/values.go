@@ -98,15 +98,15 @@ func (s *Session) planValues(st generated.Statement, types []uint32, lexing effe
 	return nil, false
 }
 
-// admitValues comes just before a statement is executed. If it returns false, the transaction has failed.
-func (s *Session) admitValues(plan *generated.Plan) bool {
-	cause := s.w.values.Admit(plan)
-	if cause != "" {
-		s.fail(failure.NotReplayed(cause))
-	} else if d := &s.w.delta; plan != nil {
-		d.Advanced = s.sequences.Affected(d.Advanced, s.w.values.Kept()) // among many tenants, the analysis does not name them
+// checkValues comes just before a statement is executed.
+func (w *work) checkValues(plan *generated.Plan, own *session.Sequences) flow.Step {
+	if cause := w.values.Admit(plan); cause != "" {
+		return flow.GiveUpWith(failure.NotReplayed(cause))
 	}
-	return cause == ""
+	if plan != nil {
+		w.delta.Advanced = own.Affected(w.delta.Advanced, w.values.Kept()) // among many tenants, the analysis does not name them
+	}
+	return flow.Step{}
 }
 
 // prepareKept has the backend parse a plan's text in place of a client's statement.
