@@ -29,7 +29,7 @@ func (s *Session) fireDeferred() {
 	if !w.inBlock() {
 		s.wrap(block.ForTriggers) // or the server would log a warning for each of the two
 	}
-	s.run(sqlLiftLimit, exchange.Closing)
+	s.run(commit.LiftLimit, exchange.Closing)
 	if !w.defersText() {
 		s.run(sqlFireDeferred, exchange.Closing)
 		return

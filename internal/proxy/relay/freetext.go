@@ -48,7 +48,7 @@ func (t *freeText) sendAhead(s *Session, stmts []effects.Statement, lasting bool
 	base := &s.backend.baseline
 	if plan, due := t.watch.Ahead(s.customs(), base, stmts, lasting); due {
 		s.runAheadOf(stmts, func(role exchange.Role) {
-			s.loadModules(plan.Modules, role)
+			s.backend.loadModules((*sender)(s), plan.Modules, role)
 			t.watch.Send((*sender)(s), base, plan, role)
 		})
 	}

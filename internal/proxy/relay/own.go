@@ -44,7 +44,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	}
 	s.askFacts(facts, 0)
 	if outline.NamesSettings(stmts) {
-		s.loadModules(s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
+		s.backend.loadModules((*sender)(s), s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
 	}
 	s.returnCursors(stmts, bind, false)
 	s.lend(stmts, bind)
@@ -95,7 +95,7 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 		s.closeBlock(sqlRollback)
 	case st != nil, w.backendBlock.Wrapped(), w.backendBlock == block.ForTriggers:
 		if w.seat.Limited() {
-			s.secureCommit()
+			commit.Secure((*sender)(s))
 		}
 		s.closeBlock(sqlCommit)
 	}

@@ -36,13 +36,13 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
 		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {
-			s.scrub()
+			b.scrub(c)
 		}
 		if discards {
 			s.discardPlans(exchange.Prelude)
 		}
 		c.Apply(kept)
-		if s.loadModules(modules, exchange.Prelude); proves {
+		if s.backend.loadModules((*sender)(s), modules, exchange.Prelude); proves {
 			s.proveProxy(exchange.Prelude)
 		}
 		if names {

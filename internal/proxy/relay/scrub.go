@@ -11,23 +11,12 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-var sqlScrub = [...]*session.Statement{
-	settings.SQLResetAll, session.Own(probe.Disown), session.Own("CLOSE ALL"), session.Own("UNLISTEN *"), session.Own("DISCARD TEMP"), sqlDiscardSequences,
-}
-
-var sqlDeallocateAll = session.Own("DEALLOCATE ALL")
-
-// scrub opens a prelude with what DISCARD ALL does. Statements stay unless code may have changed them, and package reuse sees to plans.
-func (s *Session) scrub() {
-	b := s.backend
+// scrub opens a prelude by clearing all that sessions have left on the backend.
+func (b *Backend) scrub(c *settings.Scope) {
 	b.sequences.Clear()
 	b.checks.Cleared() // or a read that fails, and so has no check, would run again for ever behind its own last attempt
-	s.r.counters.Scrubs++
-	for _, st := range sqlScrub {
-		s.run(st, exchange.Prelude)
-	}
-	if b.reuse.Scrub(s.class.db.Analyzer()) {
-		s.run(sqlDeallocateAll, exchange.Prelude)
+	b.r.counters.Scrubs++
+	if c.Scrub() {
 		b.statements.Clear()
 	}
 }
@@ -80,10 +69,10 @@ func (s *Session) dropTemporaries() {
 }
 
 // loadModules has the backend load the libraries of these functions.
-func (s *Session) loadModules(functions []uint32, role exchange.Role) {
-	b, db := s.backend, s.class.db
+func (b *Backend) loadModules(to exchange.Sender, functions []uint32, role exchange.Role) {
+	db := b.class.db
 	for _, oid := range functions {
-		s.run(s.r.own.Of([]byte(probe.Load(oid, db.Analyzer().RunsDo()))), role).readAs(exchange.ModuleLoaded)
+		to.Ask(to.Command([]byte(probe.Load(oid, db.Analyzer().RunsDo()))), role, exchange.ModuleLoaded, "")
 		if b.changesSeen() >= db.Changes() { // or a standby may yet lack the function
 			b.reuse.Loads(oid)
 		}

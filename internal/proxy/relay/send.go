@@ -24,7 +24,6 @@ var (
 	sqlDiscardSequences  = session.Own("DISCARD SEQUENCES")
 	sqlBarrier           = session.Own(probe.Barrier)
 	sqlLimitTime         = session.Own(probe.LimitTime)
-	sqlLiftLimit         = session.Own(probe.LiftLimit)
 	sqlCurrval           = session.Own(probe.Currval, exchange.OIDRegclass)
 	sqlCurrvalAndLastval = session.Own(probe.CurrvalAndLastval, exchange.OIDRegclass)
 	sqlLastval           = session.Own(probe.Lastval)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"holdfast/internal/proxy/pool"
-	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/placing"
 )
 
@@ -28,15 +27,6 @@ func (r *Relay) stackWrites(s *Session, b *Backend) {
 		last.lead()
 		s = sessionOf(next)
 	}
-}
-
-// secureCommit comes ahead of the COMMIT of a block that the proxy has put around
-// a write that leads, so that the next write does not find the block open. That
-// COMMIT then cannot time out. After an error it is not skipped, and rolls back.
-func (s *Session) secureCommit() {
-	s.run(sqlLiftLimit, exchange.Closing)
-	s.send(syncMessage, exchange.Closing)
-	s.send(exchange.CloseOwnPortal, exchange.Closing)
 }
 
 // runAgainAlone starts over with a write that has overrun and left its backend. It takes its turn like any other.

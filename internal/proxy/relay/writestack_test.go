@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
@@ -42,7 +43,7 @@ func TestOnlyALoneWriteIsFollowedBeforeItsAnswer(t *testing.T) {
 		for range 3 { // so that the backend has the proxy's statements, and lacks the leader's settings
 			w.want("the answer", follower.query(insert), "")
 		}
-		for _, st := range []*session.Statement{sqlLimitTime, sqlLiftLimit} {
+		for _, st := range []*session.Statement{sqlLimitTime, commit.LiftLimit} {
 			w.servers[0].backend.statements.Prepare(unsent{}, st, exchange.Support)
 			w.servers[0].statements[st.Alias] = string(st.Text)
 		}
