@@ -17,12 +17,11 @@ func (r *Relay) reserve(promised *int, size int) bool {
 }
 
 // roomForMessage makes the input long enough for the large message at the cursor.
-func (s *Session) roomForMessage(size int) bool {
-	w := s.w
+func (r *Relay) roomForMessage(w *work, size int) bool {
 	if w.Pos()+size <= cap(w.journal.In) {
 		return true
 	}
-	if !s.r.reserve(&w.reserved, size) {
+	if !r.reserve(&w.reserved, size) {
 		return false
 	}
 	const following = 2 * highWater // what may come before the client is paused
@@ -97,17 +96,13 @@ func (s *Session) shed() {
 
 // weight estimates the memory that the session holds.
 func (s *Session) weight() int {
-	const fixed, entry = 8 << 10, 96
-	n := fixed + s.client.Buffered() + s.statements.Size() + len(s.sequences)*entry
-	for name, value := range s.settings.All() {
-		n += entry + len(name) + len(value)
-	}
 	channels, queued := s.listening.Size()
-	n += queued + 4*entry*channels
+	bytes, entries := s.client.Buffered()+s.statements.Size()+queued, len(s.sequences)
 	if w := s.w; w != nil {
-		n += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.Size() + entry*(w.delta.Len()+w.flight.Pending())
+		bytes += max(w.journal.Size(), w.reserved) + w.out.Size() + w.portals.Size()
+		entries += w.delta.Len() + w.flight.Pending()
 	}
-	return n
+	return memory.Estimate(bytes, entries, channels, &s.settings)
 }
 
 // skipOversized replaces the next message, of n bytes, with one that will be

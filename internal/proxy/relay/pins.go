@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"strings"
-
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/session"
@@ -55,15 +53,6 @@ func (s *Session) setPin(pin session.Holdings) {
 	if s.pin = pin; pin&session.TemporaryObjects == 0 && s.backend != nil {
 		s.backend.triggers.Detach()
 	}
-}
-
-// mayHaveAcquired reports whether the transaction may have left something that pins. Plain DDL does if the search path says so.
-func (s *Session) mayHaveAcquired() bool {
-	w, path := s.w, s.searchPath()
-	if value, _ := w.delta.Value("search_path"); value != nil {
-		path += *value
-	}
-	return w.flags&effects.Acquires != 0 || w.flags&effects.Holds != 0 && (w.holdings.Read() || strings.Contains(path, "pg_temp"))
 }
 
 // noteFailed follows a statement that has failed with an error other than a mistake in its text. No rollback

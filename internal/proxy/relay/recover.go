@@ -256,7 +256,7 @@ func (s *Session) stakes(mayHaveCommitted bool) ruling.Stakes {
 	w := s.w
 	return ruling.Stakes{
 		MayHaveCommitted: mayHaveCommitted, Flags: w.flags, Pin: s.pin, Opaque: w.doubts.Opaque(), Blind: w.doubts.Blind(),
-		MayHaveAcquired: w.flags&(effects.Acquires|effects.Holds) != 0 && !w.holdings.IsNothing() && s.mayHaveAcquired(),
+		MayHaveAcquired: w.flags&(effects.Acquires|effects.Holds) != 0 && !w.holdings.IsNothing() && w.holdings.MayHaveAcquired(w.flags, s.searchPath(), &w.delta),
 		HasLocks:        s.locks.Any(), CountsOnLocks: s.locks.CountedOn(), OutOfSight: w.lostOutOfSight(mayHaveCommitted),
 	}
 }

@@ -288,7 +288,7 @@ func (s *Session) peek() []byte {
 		return s.skipOversized(n, limits.Oversized(s.r.cfg.MaxMessage))
 	case n > 0 && n <= len(rest):
 		return rest[:n:n]
-	case n >= memory.LargeMessage && !s.roomForMessage(n):
+	case n >= memory.LargeMessage && !s.r.roomForMessage(s.w, n):
 		return s.skipOversized(n, memory.Exhausted(s.r.cfg.MaxMemory))
 	case s.w.journal.Verifying() && !s.w.flight.Copying():
 		s.take(s.w.checkReplay())

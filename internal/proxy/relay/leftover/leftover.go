@@ -2,6 +2,8 @@
 package leftover
 
 import (
+	"strings"
+
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/listen"
@@ -148,4 +150,12 @@ func Ask(to exchange.Sender, builtin, afterText bool) {
 	default:
 		to.Ask(sqlHoldings, exchange.Epilogue, exchange.Holdings, "")
 	}
+}
+
+// MayHaveAcquired reports whether a transaction with those effects may have left something that pins. Plain DDL does if the search path says so.
+func (l *Account) MayHaveAcquired(flags effects.Flags, path string, delta *session.Delta) bool {
+	if value, _ := delta.Value("search_path"); value != nil {
+		path += *value
+	}
+	return flags&effects.Acquires != 0 || flags&effects.Holds != 0 && (l.read || strings.Contains(path, "pg_temp"))
 }
