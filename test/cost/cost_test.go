@@ -25,6 +25,7 @@ type counts struct {
 	parses  int
 	plans   int // made by the servers, also within functions
 	packets int // in which the servers answer
+	scans   int // statements that copy the lock table, whose length is other sessions' doing
 	calls   int // of the proxy's to an agent
 
 	// A proxy sends more of these while it waits, so they are the least that any transaction took.
@@ -35,7 +36,7 @@ type counts struct {
 }
 
 func (c *counts) columns() []*int {
-	return []*int{&c.added, &c.parses, &c.plans, &c.packets, &c.calls, &c.frontiers, &c.rounds, &c.opened}
+	return []*int{&c.added, &c.parses, &c.plans, &c.packets, &c.scans, &c.calls, &c.frontiers, &c.rounds, &c.opened}
 }
 
 // String gives the form that the table has.
@@ -128,6 +129,11 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 			requests.Statements, requests.Packets = requests.Statements[1:], requests.Packets-1
 		}
 		one.added, one.parses, one.packets = len(requests.Statements)-len(k.statements), requests.Parses, requests.Packets
+		for _, text := range requests.Statements {
+			if strings.Contains(text, "pg_lock_status") || strings.Contains(text, "pg_locks") {
+				one.scans++
+			}
+		}
 		all, before, opened, byLength[one.added] = append(all, one), after, opened+one.opened, requests.Statements
 	}
 	for i, column := range typical.columns() {

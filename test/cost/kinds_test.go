@@ -6,6 +6,8 @@ package cost
 
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
+	"advisory lock":    {added: 15, packets: 6, frontiers: 2, rounds: 2},
+	"tried lock":       {added: 17, parses: 2, plans: 2, packets: 6, frontiers: 2, rounds: 2},
 	"Npgsql's reset":   {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},
 	"asyncpg's reset":  {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"point read":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
@@ -81,6 +83,8 @@ type kind struct {
 const migration = "alter table neighbour.invoices add column due date"
 
 var kinds = []kind{
+	{name: "advisory lock", statements: []string{"select pg_advisory_lock($1)", "select pg_advisory_unlock($1)"}},
+	{name: "tried lock", statements: []string{"select pg_try_advisory_lock(hashtext($1))", "select pg_advisory_unlock(hashtext($1))"}},
 	{name: "Npgsql's reset", reset: "DISCARD ALL", requests: []string{"Run SQL <- KEY | Sync"}, statements: []string{"select balance from accounts where id = $1"}},
 	{name: "asyncpg's reset", reset: "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;", statements: []string{"select balance from accounts where id = $1"}},
 	{name: "point read", statements: []string{"select balance from accounts where id = $1"}},

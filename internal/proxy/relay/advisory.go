@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -29,7 +30,9 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *advisory.S
 	if flags&effects.SessionLock != 0 {
 		in = advisory.Source{Lexing: s.told.Lexing, Unanswered: w.tenure.InFlight() || s.client.Torn(), Unsent: w.out.Bytes()}
 		if len(stmts) == 1 && w.Script.Sets() == nil {
-			in.Text = s.commandText()
+			if in.Text = s.commandText(); !w.Script.Active() {
+				in.Types = w.executing.Types
+			}
 		}
 	}
 	return s.locks.StepOf(stmts, flags, w.placeInInput(), bind, &in)
@@ -68,18 +71,71 @@ func (s *Session) sentLockStep(step *advisory.Step, stmts []effects.Statement) {
 	if step == nil {
 		return
 	}
-	s.addLockStep(step)
-	if step.WantsList() && !effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed|effects.OwnTransaction) {
+	if s.addLockStep(step); countsLocks(s) && s.locks.Count() {
+		followCounted(s, step)
+	} else if step.WantsList() && !effects.AnyOf(stmts, effects.CopyIn|effects.Unparsed|effects.OwnTransaction) {
 		s.listLocks(step, exchange.Support)
 	}
+}
+
+// countsLocks reports whether all that the attempt does to the session's locks is in its steps.
+func countsLocks(s *Session) bool {
+	return s.retakes == nil && !s.w.holdings.HidesLocks() && s.class.db.Analyzer().ListsLocks()
+}
+
+// followCounted sends what such a step needs in place of a list.
+func followCounted(s *Session, step *advisory.Step) {
+	if record, list := step.Record(s.class.Outset.DatabaseOID); record != nil {
+		s.run(record, exchange.Support, list).wants(want{reads: exchange.LocksListed, lock: step})
+	} else if keys := step.Keys(); keys != nil {
+		s.sendClose('P', advisory.KeysName, exchange.Support) // an error may have left either
+		s.sendClose('S', advisory.KeysName, exchange.Support)
+		for msg := range wire.Messages(keys) {
+			if e := s.send(msg, exchange.Support); msg[0] == wire.Execute {
+				e.wants(want{reads: exchange.LockKeys, lock: step})
+			}
+		}
+		s.sendClose('P', advisory.KeysName, exchange.Support)
+		s.sendClose('S', advisory.KeysName, exchange.Support)
+	}
+}
+
+// followResults comes first after a step whose locks depend on its results. If it returns false, the session waits for those.
+func followResults(s *Session) bool {
+	if !s.caughtUp() {
+		return false
+	}
+	switch step, counted := s.locks.Results(); {
+	case !s.w.started:
+	case counted:
+		followCounted(s, step)
+	default:
+		s.listLocks(step, exchange.Support)
+	}
+	return true
+}
+
+// countedLocks completes the epilogue's answer, which has not looked for them. If the count has failed since that was sent, it is sent again.
+func countedLocks(s *Session) session.Holdings {
+	has, known := s.locks.Counted(s.pin)
+	if !known {
+		s.w.epilogue.Outdate()
+	} else if !has {
+		return 0
+	}
+	return session.AdvisoryLocks
 }
 
 func (s *Session) addLockStep(step *advisory.Step) {
 	if step.Takes() {
 		s.r.usage.LockInUse(s.r.now)
 	}
-	if l := &s.w.holdings; s.locks.Add(step, s.pin != 0, l.HasXactLocks()) {
+	l := &s.w.holdings
+	if s.locks.Add(step, s.pin, l.HasXactLocks()) {
 		l.TookUnloggedLock()
+	}
+	if l.HidesLocks() {
+		s.locks.Doubt()
 	}
 }
 
@@ -112,7 +168,7 @@ func (s *Session) listLocksAtEnd() {
 	s.listLocks(last, exchange.Epilogue)
 }
 
-// gotLocks takes the row of probe.AdvisoryLocks.
+// gotLocks takes the row of probe.AdvisoryLocks or probe.LogLocks.
 func (s *Session) gotLocks(e *expect, row *wire.Reader) {
 	w, list := s.w, row.Value()
 	if logged := row.Value(); len(logged) == 8 {

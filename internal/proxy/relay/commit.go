@@ -181,7 +181,8 @@ func (s *Session) sendEpilogue() {
 	s.takeSequencesBack()
 	s.relistStatements(exchange.Epilogue)
 	if (w.flags&effects.Holds != 0 || w.holdings.text.ran) && s.pin != session.Unnamed && w.sets.Inspects() { // even plain DDL, by a default search path
-		leftover.Ask((*sender)(s), s.class.db.Analyzer().Builtin(), w.holdings.text.ran)
+		_, counted := s.locks.Counted(s.pin)
+		leftover.Ask((*sender)(s), s.class.db.Analyzer().Builtin(), w.holdings.text.ran, counted && countsLocks(s))
 		s.listLocksAtEnd()
 	}
 	if w.commit.Risk().Barrier {

@@ -43,7 +43,9 @@ func (s *Session) note(stmts []effects.Statement) {
 			w.judgement.RanUnknownProcedure()
 		}
 		s.drawing().Note(st)
-		w.holdings.note(st, s.escapesAnalysis(st))
+		if w.holdings.note(st, s.escapesAnalysis(st)); w.holdings.HidesLocks() {
+			s.locks.Doubt()
+		}
 		if w.made.Add(st, flags); flags&effects.Writes != 0 {
 			w.tenure.MayHaveXID()
 		}

@@ -143,6 +143,11 @@ func (s *Session) read(e *expect, msg []byte) {
 		w.holdings.output.GotShown(e.name, row.Value())
 	case exchange.LocksListed:
 		s.gotLocks(e, &row)
+	case exchange.LockKeys:
+		e.lock.GotKeys(&row)
+	case exchange.HoldingsButLocks:
+		s.backend.reuse.GotHoldings(row)
+		w.holdings.Got(leftover.In(&row) | countedLocks(s))
 	case exchange.Holdings:
 		s.backend.reuse.GotHoldings(row)
 		w.holdings.Got(leftover.In(&row))
@@ -190,6 +195,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	w := s.w
 	code := wire.Field(msg, 'C')
 	w.flight.EndCopy(true)
+	s.locks.NoteFailure()
 	w.cutShort = w.cutShort || string(code) == failure.CodeCanceled
 	switch {
 	case e.role == exchange.Epilogue:

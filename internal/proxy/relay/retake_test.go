@@ -17,7 +17,7 @@ func TestEachStageOfAClaimIsHeadway(t *testing.T) {
 	r.claims = []*lockClaim{c}
 	var locks lockHolder
 	next := route.Frontier{Latest: control.Frontier{Epoch: 2, Follows: 1, Replaying: true}}
-	locks.Add(advisory.LateStep(true), false, false)
+	locks.Add(advisory.LateStep(true), 0, false)
 	stages := []func(){
 		func() { c.Claim = locks.Reclaim(c, advisory.Loss{}, &lifesigns.Signs{}, 1, time.Second) },
 		c.AgentAgrees,

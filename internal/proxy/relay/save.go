@@ -181,7 +181,9 @@ func (s *Session) noteProgress(p *takeover.Progress) {
 // waitSoFar is for the checkpoint to say how long the request has waited.
 func (s *Session) waitSoFar() takeover.Wait {
 	r, w := s.r, s.w
-	return takeover.Wait{Request: s.timing(), Clocks: r.world, HasBackend: s.backend != nil, Gated: w.wait == flow.ForPrimary && !r.isPaused(s.class.db)}
+	gated, queued := w.wait == flow.ForPrimary, w.wait == flow.ForBackend || w.wait == flow.ForPin || w.wait == flow.ForHub
+	paused := (gated || queued) && r.isPaused(s.class.db)
+	return takeover.Wait{Request: s.timing(), Clocks: r.world, HasBackend: s.backend != nil, Gated: gated && !paused, Queued: queued && !paused}
 }
 
 // heldByProcess names state of the session's that no successor can have, if there is any.

@@ -264,6 +264,9 @@ func (s *Session) step() {
 		s.settle()
 		return
 	}
+	if s.locks.AwaitsResults() && !followResults(s) {
+		return
+	}
 	s.keepJournal()
 	if s.told == nil {
 		s.greet()

@@ -58,6 +58,28 @@ func (l Locks) with(lock probe.AdvisoryLock) Locks {
 	return append(l, HeldLock{AdvisoryLock: lock})
 }
 
+// Counted returns the locks after calls that have all been made, with known keys. None of l may be uncounted.
+func (l Locks) Counted(calls []effects.LockCall) Locks {
+	l = slices.Clone(l)
+	for _, call := range calls {
+		if call.Takes() {
+			l = l.with(call.Lock)
+		}
+		switch i := slices.IndexFunc(l, func(held HeldLock) bool { return held.AdvisoryLock == call.Lock }); {
+		case call.Action == effects.FreeAllLocks:
+			l = nil
+		case call.Takes():
+			l[i].Count++
+		case i < 0:
+		case l[i].Count > 1:
+			l[i].Count--
+		default:
+			l = slices.Delete(l, i, i+1)
+		}
+	}
+	return l
+}
+
 // AllUncounted returns the locks that a server has listed after statements that may have done anything to them.
 func AllUncounted(listed []probe.AdvisoryLock) Locks {
 	locks := make(Locks, len(listed))

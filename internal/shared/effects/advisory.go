@@ -34,6 +34,8 @@ type LockCall struct {
 	Succeeds bool // it has been seen to return true
 	Alone    bool // its value is all of the result
 	Column   int  // of the result that is its value, from 1; zero if there is none
+
+	arguments [2]Span // the first, and from there to the end of the last
 }
 
 // Takes reports whether the call may acquire a lock.
@@ -79,7 +81,11 @@ func (st *Statement) LockCalls(text []byte, lexing Lexing, bound func(param int)
 			if call.Action == 0 || len(calls) == mostLockCalls {
 				return nil
 			}
-			if next := ahead.Code(); whole && (next.Kind == sqltext.End || s.Is(next, ",", ";", "as")) {
+			next := ahead.Code()
+			if next.IsName() && !s.Is(next, "as", "isnull", "notnull") { // an alias, if it is the last word
+				next = ahead.Code()
+			}
+			if whole && (next.Kind == sqltext.End || s.Is(next, ",", ";", "as")) {
 				call.Column = column
 			}
 			call.Sure = leading
@@ -115,7 +121,7 @@ func lockCall(s *sqltext.Scanner, name string, bound func(int) (int64, bool)) Lo
 		low, also := integerOf(s.Over(more), bound)
 		key, known = key<<32|int64(uint32(low)), known && also
 	}
-	return LockCall{Action: lockActions[name], Lock: probe.AdvisoryLock{Key: key, Pair: count == 2, Shared: shared}, KeyKnown: known}
+	return LockCall{Action: lockActions[name], Lock: probe.AdvisoryLock{Key: key, Pair: count == 2, Shared: shared}, KeyKnown: known, arguments: [2]Span{first, more}}
 }
 
 // integerOf reads a constant or a parameter, with any sign and casts to integer types.

@@ -31,6 +31,9 @@ var AdvisoryLocks = Qualified(`select held, case when $1 and held is not null th
  from (select @string_agg(@concat_ws(':', classid, objid, objsubid, mode), ' '), @max(database)
   from (select * from @pg_lock_status() where locktype = 'advisory' and pid = @pg_backend_pid() limit ` + strconv.Itoa(MostAdvisoryLocks+1) + `) l) l (held, db)`)
 
+// LogLocks writes a LocksRecord of locks that the proxy has counted. $1 is the database's OID and their list. Its row is like that of AdvisoryLocks, with no list.
+var LogLocks = Qualified(`select null, @pg_logical_emit_message(false, '` + MarkerPrefix + `', @concat('` + LocksRecord + `', @pg_backend_pid(), ' ', $1))`)
+
 // ParseAdvisoryLocks reads such a list. It returns false if that is cut short or malformed.
 func ParseAdvisoryLocks(list string) (locks []AdvisoryLock, complete bool) {
 	for entry := range strings.FieldsSeq(list) {

@@ -126,12 +126,21 @@ const SequenceSetting = "holdfast.sequences"
 // Holdings tells whether the backend has temporary objects, session advisory
 // locks and held cursors. The first is NULL if it has no temporary schema. It runs only after a statement that may change those.
 // Like the other statements here, it calls the functions behind the views that some owners revoke.
-const Holdings = `select
+const Holdings = holdsTemporaries + holdsLocks + holdsCursors
+
+// HoldingsButLocks is Holdings for a session whose locks are counted. It reports none, and does not read the server's lock table.
+const HoldingsButLocks = holdsTemporaries + ` false,` + holdsCursors
+
+const holdsTemporaries = `select
  case when pg_catalog.pg_my_temp_schema() operator(pg_catalog.<>) 0::pg_catalog.oid then
   exists (select from pg_catalog.pg_depend where refclassid operator(pg_catalog.=) 2615::pg_catalog.oid
-  and refobjid operator(pg_catalog.=) pg_catalog.pg_my_temp_schema()) end,
+  and refobjid operator(pg_catalog.=) pg_catalog.pg_my_temp_schema()) end,`
+
+const holdsLocks = `
  exists (select from pg_catalog.pg_lock_status() where locktype operator(pg_catalog.=) 'advisory'
-  and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()),
+  and pid operator(pg_catalog.=) pg_catalog.pg_backend_pid()),`
+
+const holdsCursors = `
  exists (select from pg_catalog.pg_cursor() where is_holdable)`
 
 // BuiltinHoldings is Holdings for the built-in database, which has only the views.

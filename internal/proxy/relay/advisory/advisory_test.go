@@ -6,13 +6,15 @@ import (
 
 	"holdfast/internal/proxy/relay/lifesigns"
 	"holdfast/internal/proxy/route"
+	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
 func TestOnlyAStepThatTheClientKnowsOfIsCountedOn(t *testing.T) {
 	var h Holder[int]
-	if unlogged := h.Add(LateStep(true), false, false); !unlogged || h.CountedOn() {
+	if unlogged := h.Add(LateStep(true), 0, false); !unlogged || h.CountedOn() {
 		t.Error("a step that is not followed must be unlogged, and not yet counted on")
 	}
 	if h.NoteOffered(false); h.CountedOn() {
@@ -41,7 +43,7 @@ func TestAClaimNeedsTheNextEpochWhileItReplays(t *testing.T) {
 		"too late":           {control.Frontier{Epoch: 2, Follows: 1, Replaying: true}, Facts{Now: time.Second, Serving: true, Unproven: true}, Refuse},
 	} {
 		var h Holder[int]
-		h.Add(LateStep(true), false, false)
+		h.Add(LateStep(true), 0, false)
 		claim := h.Reclaim(new(int), Loss{}, &lifesigns.Signs{}, 1, time.Second)
 		claim.AgentAgrees()
 		if got := claim.Next(&route.Frontier{Latest: c.latest}, c.is); got != c.want {
@@ -55,4 +57,20 @@ func TestAnErrorBehindARowRetakesNothing(t *testing.T) {
 	if new(Claim).Retaken(replies, &route.Frontier{}) {
 		t.Error("the locks count as retaken")
 	}
+}
+
+// Hidden text has taken a lock in an earlier transaction, and an unlock of another has had that listed.
+func TestALockThatNoStepHasTakenIsClaimed(t *testing.T) {
+	var h Holder[int]
+	step := &Step{calls: []effects.LockCall{{Action: effects.FreeLock, KeyKnown: true, Sure: true}}}
+	h.Add(step, session.AdvisoryLocks, false)
+	step.Hear(wire.AppendText(nil, wire.CommandComplete, "SELECT 1"))
+	h.GotList(step, []byte("0:7:1:ExclusiveLock"), false, session.AdvisoryLocks)
+	h.NoteOffered(true)
+	h.NoteTold()
+	loss, outlives := h.Lose(&lifesigns.Signs{}, true, true)
+	if !outlives || len(loss.Locks) != 1 || !h.ForgetUntold(loss) || !h.Any() {
+		t.Fatalf("it outlives the loss: %v, of %v, and has a holder: %v", outlives, loss.Locks, h.Any())
+	}
+	h.Reclaim(new(int), loss, &lifesigns.Signs{}, 1, time.Second)
 }

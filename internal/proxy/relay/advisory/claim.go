@@ -66,7 +66,7 @@ func (h *Holder[C]) AllTold() bool { return h.told == len(h.steps) }
 // It reports whether each of those has a reply to give again.
 func (h *Holder[C]) ForgetUntold(loss Loss) (repeatable bool) {
 	h.steps, h.offered, h.earlier = h.steps[:h.told], h.told, h.told
-	if len(h.held) == 0 && h.unlock == nil && !slices.ContainsFunc(h.steps, func(step *Step) bool { return step.takes }) {
+	if len(h.held) == 0 && len(loss.Locks) == 0 && h.unlock == nil && !slices.ContainsFunc(h.steps, func(step *Step) bool { return step.takes }) {
 		h.state = nil // they have done nothing, and would do nothing again
 		return true
 	}
@@ -86,7 +86,10 @@ func (h *Holder[C]) Claimable() (all []probe.AdvisoryLock) {
 		return nil
 	}
 	for _, steps := range []int{h.told, h.offered} { // replies that are set aside may yet be given
-		held, _ := h.after(steps)
+		held, known := h.after(steps)
+		if !known {
+			continue
+		}
 		held, _, _ = h.withoutFreesInFlight(held)
 		locks, _ := held.Each()
 		all = append(all, locks...)

@@ -1,7 +1,7 @@
 // Package advisory knows which advisory locks a session has, and whether it may have them again after a failover.
 //
-// The proxy follows a session's advisory locks, so that a Claim can take them again after a failover. The backend lists
-// them after each statement that may have changed them. After one that may have taken some it also writes that list to the
+// The proxy follows a session's advisory locks, so that a Claim can take them again after a failover. It counts them where it can (count.go), and otherwise
+// the backend lists them after each statement that may have changed them. After one that may have taken some, the list is written to the
 // WAL, and the reply waits for the quorum. So a new primary knows of every lock that any client has been told it has.
 //
 // No rollback undoes such a statement, and so no replay runs it again. It gets the reply that it had, and the session gets the locks as they last were.
@@ -29,6 +29,7 @@ type Holder[C any] struct {
 type state[C any] struct {
 	held    session.Locks // when its transaction began
 	guessed bool          // some that are uncounted have been taken again, once each
+	doubted bool          // it may have some, or have had some more often, by statements that are no steps
 	lost    bool
 	claim   *C // until it has a backend with them again
 
@@ -117,7 +118,10 @@ func (h *Holder[C]) StepOf(stmts []effects.Statement, flags effects.Flags, at Pl
 	case flags&effects.SessionLock != 0:
 		step := &Step{at: at, takes: flags&effects.Acquires != 0, follows: in.Unanswered || endsStatement(in.Unsent)}
 		if len(stmts) == 1 && in.Text != nil {
-			step.calls = st.LockCalls(in.Text, in.Lexing, func(param int) (int64, bool) { return boundInteger(bind, param) })
+			step.calls = st.LockCalls(in.Text, in.Lexing, func(param int) (int64, bool) { return boundInteger(bind, in.Types, param) })
+			if query := effects.KeysQuery(in.Text, in.Lexing, step.calls); query != nil {
+				step.keys = keysRequest(query, in.Types, bind)
+			}
 		}
 		return step
 	case st.Kind == effects.DiscardAll:
@@ -162,15 +166,15 @@ var errCountLost = failure.StateLost(replay.AdvisoryLocks, "how often it had tak
 
 // Add follows a step that has been sent. xactLocks says that the transaction has asked for a lock of its own.
 // It reports whether the step may take a lock of which the WAL will not tell.
-func (h *Holder[C]) Add(step *Step, pinned, xactLocks bool) (unlogged bool) {
+func (h *Holder[C]) Add(step *Step, pin session.Holdings, xactLocks bool) (unlogged bool) {
 	if !h.Any() {
-		h.state = &state[C]{}
+		h.state = &state[C]{doubted: pin&session.AdvisoryLocks != 0}
 	}
 	if len(h.steps) == mostSteps {
 		h.steps, h.offered, h.told, h.earlier = []*Step{{takes: true}}, 1, 1, 0
 	}
 	held, known := h.after(len(h.steps))
-	step.listed = known && len(held) == 0 && !step.takes && !pinned
+	step.listed = known && len(held) == 0 && !step.takes && pin == 0
 	step.feigned = h.unlock != nil && h.unlock.at == step.at
 	h.steps = append(h.steps, step)
 	unfollowed := slices.ContainsFunc(h.steps, func(step *Step) bool { return step.calls == nil && !step.listed })
@@ -178,16 +182,20 @@ func (h *Holder[C]) Add(step *Step, pinned, xactLocks bool) (unlogged bool) {
 	return step.takes && step.calls == nil
 }
 
-// Unlisted returns the transaction's last step, if the locks after it are not known.
+// Unlisted returns the transaction's last step, if the locks after it are neither known nor foreseen.
 func (h *Holder[C]) Unlisted() *Step {
-	if !h.Any() || len(h.steps) == 0 || h.steps[len(h.steps)-1].listed {
+	if !h.Any() || len(h.steps) == 0 || h.steps[len(h.steps)-1].listed || h.steps[len(h.steps)-1].counting == foreseen {
 		return nil
 	}
 	return h.steps[len(h.steps)-1]
 }
 
-// GotList takes the first value of the row of List, which has followed that step, or the transaction. pin is the session's.
+// GotList takes the first value of the row of List or Record, which has followed that step, or the transaction. pin is the session's.
 func (h *Holder[C]) GotList(step *Step, list []byte, atEnd bool, pin session.Holdings) {
+	if step.counting == foreseen {
+		step.listed = true
+		return
+	}
 	listed, complete := probe.ParseAdvisoryLocks(string(list))
 	last := slices.Index(h.steps, step)
 	if last < 0 || !complete || !step.sound && !atEnd {
@@ -220,8 +228,11 @@ func (h *Holder[C]) TransactionOver(pinned bool) {
 	if !h.Any() {
 		return
 	}
-	held, _ := h.after(len(h.steps))
-	if *h.state = (state[C]{held: held, guessed: h.guessed, claim: h.claim}); len(held) == 0 && h.claim == nil && (!h.guessed || !pinned) {
+	held, known := h.after(len(h.steps))
+	if !known {
+		held = nil
+	}
+	if *h.state = (state[C]{held: held, guessed: h.guessed, doubted: h.doubted || !known, claim: h.claim}); len(held) == 0 && h.claim == nil && (!h.guessed || !pinned) {
 		h.state = nil
 	}
 }

@@ -22,6 +22,9 @@ type Step struct {
 	follows bool // another statement whose reply the client has not had, and which a replay must not run without the locks
 	feigned bool // its lock has gone with an earlier backend, so it is told that it has freed it
 
+	keys     []byte // see Keys
+	counting counting
+
 	begun, done bool
 	replies     []byte
 	listed      bool
@@ -41,6 +44,9 @@ func (step *Step) Hear(msg []byte) []byte {
 		return msg
 	}
 	step.done = kind == wire.CommandComplete || kind == wire.PortalSuspended
+	if step.done && step.counting == foreseen && !step.logs() {
+		step.listed = true
+	}
 	if kind == wire.DataRow {
 		step.gotResults(wire.Body(msg))
 	}
@@ -81,14 +87,19 @@ type Place [2]int
 // Source is what a step is read from.
 type Source struct {
 	Text   []byte // nil if the statement is not sent as it was written
+	Types  []byte // of its parameters, as a Parse has them
 	Lexing effects.Lexing
 
 	Unanswered bool   // an earlier statement is, or the client has only part of a reply
 	Unsent     []byte // the replies that the client has not had
 }
 
-func boundInteger(bind []byte, param int) (int64, bool) {
+func boundInteger(bind, types []byte, param int) (int64, bool) {
 	if len(bind) == 0 || param < 1 {
+		return 0, false
+	}
+	const oidInt8, oidInt2, oidInt4 = 20, 21, 23
+	if at := 2 + 4*(param-1); at+4 <= len(types) && !slices.Contains([]uint32{0, oidInt8, oidInt2, oidInt4}, binary.BigEndian.Uint32(types[at:])) {
 		return 0, false
 	}
 	switch value, isBinary := exchange.BoundValue(bind, param); {

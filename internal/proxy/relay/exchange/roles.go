@@ -31,6 +31,7 @@ const (
 	SequenceValue
 	SequenceAndLastval
 	Holdings
+	HoldingsButLocks
 	HoldingsOfText
 	ChannelsAfterText
 	ModulesBeforeText
@@ -39,6 +40,7 @@ const (
 	SeedSampled
 	SeedRestored
 	LocksListed
+	LockKeys
 	CursorRows
 	CursorScrolls
 	RewrittenRows

@@ -23,6 +23,7 @@ type Account struct {
 	statements int               // that have been sent
 	asksMore   bool              // one of them may ask for a holding other than an advisory lock
 	redefines  bool              // or is DDL, other than of temporary functions
+	hidesLocks bool              // or may take or free one of the session's unseen
 	xactLocks  bool              // or asks for an advisory lock of the transaction's
 	unsure     control.Assurance // what its commit cannot give
 	Copies     listen.Copies
@@ -41,6 +42,7 @@ func (l *Account) Escapes(st *effects.Statement, flags effects.Flags, pin sessio
 // Sent follows a statement that is being sent. unseen says that it may do more than its analysis shows.
 func (l *Account) Sent(st *effects.Statement, unseen bool) {
 	l.statements++
+	l.hidesLocks = l.hidesLocks || unseen || st.Splices || st.Flags&effects.Opaque != 0 || st.RunsCode && st.Flags&effects.Holds != 0
 	l.asksMore = l.asksMore || st.Flags&effects.Acquires != 0 && (st.Flags&effects.SessionLock == 0 || st.RunsCode || st.IsCursor || st.Flags&effects.Defines == effects.Defines)
 	if st.Flags&effects.Locks != 0 && !st.IsLock {
 		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
@@ -69,6 +71,9 @@ func (l *Account) Statements() int { return l.statements }
 
 // HasXactLocks reports whether one of them asks for an advisory lock of the transaction's.
 func (l *Account) HasXactLocks() bool { return l.xactLocks }
+
+// HidesLocks reports whether one of them may take or free a session advisory lock, and its text does not show that.
+func (l *Account) HidesLocks() bool { return l.hidesLocks }
 
 // TookUnloggedLock follows one that may take an advisory lock of which the WAL will not tell.
 func (l *Account) TookUnloggedLock() { l.unsure |= control.NoUnloggedLock }
@@ -136,17 +141,20 @@ var ErrChangesLost = failure.StateLost(replay.SessionSettings, "the settings or 
 
 var (
 	sqlHoldings        = session.Own(probe.Holdings)
+	sqlButLocks        = session.Own(probe.HoldingsButLocks)
 	sqlBuiltinHoldings = session.Own(probe.BuiltinHoldings)
 	sqlAllHoldings     = session.Own(probe.AllHoldings)
 )
 
-// Ask has the epilogue find what is left, in the built-in database or after hidden text if so.
-func Ask(to exchange.Sender, builtin, afterText bool) {
+// Ask has the epilogue find what is left, in the built-in database or after hidden text if so. counted says that the advisory locks are known.
+func Ask(to exchange.Sender, builtin, afterText, counted bool) {
 	switch {
 	case builtin:
 		to.Ask(sqlBuiltinHoldings, exchange.Epilogue, exchange.Holdings, "")
 	case afterText:
 		to.Ask(sqlAllHoldings, exchange.Epilogue, exchange.HoldingsOfText, "")
+	case counted:
+		to.Ask(sqlButLocks, exchange.Epilogue, exchange.HoldingsButLocks, "")
 	default:
 		to.Ask(sqlHoldings, exchange.Epilogue, exchange.Holdings, "")
 	}

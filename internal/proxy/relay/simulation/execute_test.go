@@ -355,6 +355,8 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.assign("statement_timeout", nil, true)
 	case probe.Holdings, probe.BuiltinHoldings:
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0))
+	case probe.HoldingsButLocks:
+		s.row(asBool(s.temp != 0), asBool(false), asBool(s.cursor != 0))
 	case probe.AllHoldings, probe.HoldingsSoFar:
 		s.row(asBool(s.temp != 0), asBool(len(s.advisory)+s.contested > 0), asBool(s.cursor != 0), asBool(false), nil)
 	case probe.Modules, probe.Channels:

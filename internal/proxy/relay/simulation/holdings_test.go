@@ -58,6 +58,8 @@ func (s *server) executeForHoldings(text string, args [][]byte) bool {
 	switch keys := retakenKey.FindAllStringSubmatch(text, -1); {
 	case text == probe.AdvisoryLocks:
 		s.listLocks(args[0][0] != 0)
+	case text == probe.LogLocks:
+		s.logLocks(string(args[0]))
 	case text == probe.Scrolls:
 		s.row(asBool(true))
 	case text == probe.SignOffWithRecord:
@@ -76,6 +78,22 @@ func (s *server) executeForHoldings(text string, args [][]byte) bool {
 		s.row()
 	}
 	return true
+}
+
+// logLocks takes the proxy's count, which must be right.
+func (s *server) logLocks(record string) {
+	_, list, _ := strings.Cut(record, " ")
+	locks, _ := probe.ParseAdvisoryLocks(list)
+	var counted []int
+	for _, lock := range locks {
+		counted = append(counted, int(lock.Key))
+	}
+	held := slices.Concat(s.advisory, slices.Repeat([]int{contestedKey}, s.contested))
+	slices.Sort(counted)
+	if slices.Sort(held); !slices.Equal(counted, slices.Compact(held)) {
+		s.w.failf("the proxy has counted the locks %v, in place of %v", counted, held)
+	}
+	s.listLocks(true)
 }
 
 func (s *server) listLocks(logs bool) {

@@ -63,6 +63,7 @@ type Wait struct {
 	Clocks     deadline.Clocks
 	HasBackend bool
 	Gated      bool // it waits for a primary, and not for the end of a pause
+	Queued     bool // likewise for a backend
 }
 
 func (w *Wait) serving() bool { return w.Frontier.Live(w.Now) }
@@ -108,7 +109,7 @@ func (k *Kept[C, B]) NoteTimes(t *Times, w *Wait, block bool, blockAt time.Durat
 
 // noteWaits leaves out a brief wait, unless workers that die in a row could each add one.
 func (k *Kept[C, B]) noteWaits(t *Times, w *Wait) {
-	lasts := w.Clock.Began() != 0 && (k.heir.Waits() || w.Gated && !w.serving())
+	lasts := w.Clock.Began() != 0 && (k.heir.Waits() || w.Gated && !w.serving() || w.Queued && k.heir.adopted(w.Clock).request != 0)
 	waited := w.waitedByNow()
 	if t.Backlog = w.Backlog(w.Clocks, waited); lasts || waited >= w.Step() {
 		t.WaitingSince = w.Clocks.Clock().Add(-waited)

@@ -1,0 +1,3 @@
+package pgservices
+
+const UnshownQuery = unshownQuery
