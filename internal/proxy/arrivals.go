@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/proxy/keeper"
 	"holdfast/internal/proxy/netloop"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -105,11 +106,11 @@ func (a *arrivals) take(o keeper.Offer) {
 		p.keeper.Drop(o.Cookie)
 		return
 	}
-	var in *relay.Inherited
+	var in *takeover.Inherited
 	var farewell []byte
 	var fatal *wire.Error
 	if len(conn.Progress) > 0 {
-		in, farewell, err = relay.Inherit(conn.Progress, saved, a.restorer, func(cell uint32) (relay.Login, error) { return a.login(o.Arena, cell) })
+		in, farewell, err = takeover.Inherit(conn.Progress, saved, a.restorer, func(cell uint32) (relay.Login, error) { return a.login(o.Arena, cell) })
 		if !errors.As(err, &fatal) {
 			a.logLoss(err)
 		}
@@ -135,7 +136,7 @@ func (a *arrivals) take(o keeper.Offer) {
 	})
 }
 
-func (a *arrivals) resume(from *netloop.Inherited, in *relay.Inherited) error {
+func (a *arrivals) resume(from *netloop.Inherited, in *takeover.Inherited) error {
 	p := a.p
 	p.admissions.arrivedAt = time.Now()
 	in.InputCame(from.InputAt)

@@ -16,7 +16,6 @@ import (
 	"holdfast/internal/proxy/relay/settings"
 	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/proxy/relay/warm"
-	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
@@ -94,15 +93,6 @@ func (r *Relay) forgetClass(key login.Key, c *class) {
 		delete(r.databases, c.DatabaseKey())
 		c.db.Close()
 	}
-}
-
-func (r *Relay) node(name string) (control.Node, bool) {
-	for _, n := range r.view.Nodes {
-		if n.Name == name {
-			return n, true
-		}
-	}
-	return control.Node{}, false
 }
 
 // rejoin is join for a session from another process. outdated stands in for the database's analyzer, if that has none.

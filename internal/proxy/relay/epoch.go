@@ -57,7 +57,7 @@ func (r *Relay) changeOver() {
 // a connection that still answers then is as good as one opened then.
 func (b *Backend) carry() bool {
 	r := b.r
-	if node, _ := r.node(b.id.Node); !b.replica || node.SQLAddr != b.addr || b.State < pool.Carried || !b.vacate() {
+	if node, _ := r.view.Node(b.id.Node); !b.replica || node.SQLAddr != b.addr || b.State < pool.Carried || !b.vacate() {
 		return false
 	}
 	b.enter(pool.Carried)

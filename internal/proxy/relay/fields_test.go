@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/proxy/relay/doom"
 	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/wire"
@@ -34,7 +35,7 @@ func declared(t *testing.T) map[string]fate {
 			}
 		}
 		for carrier := range strings.FieldsSeq(group.note) {
-			if _, has := reflect.TypeFor[Inherited]().FieldByNameFunc(func(name string) bool { return strings.EqualFold(name, carrier) }); !has && group.fate == summedUp {
+			if _, has := reflect.TypeFor[takeover.Inherited]().FieldByNameFunc(func(name string) bool { return strings.EqualFold(name, carrier) }); !has && group.fate == summedUp {
 				t.Errorf("a checkpoint has no %s", carrier)
 			}
 		}

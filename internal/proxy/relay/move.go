@@ -2,24 +2,11 @@ package relay
 
 import (
 	"maps"
-	"time"
 
-	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/proof"
-	"holdfast/internal/proxy/session"
-	"holdfast/internal/shared/control"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/shared/effects"
 )
-
-// Moving is a session on its way to another relay.
-type Moving struct {
-	Login
-	Key     control.CancelKey
-	Address string
-	Age     time.Duration
-	State   *session.State
-	Unheard *dialogue.Unheard
-}
 
 // BeginMoving has the relay note its sessions as they become able to move.
 func (r *Relay) BeginMoving() { r.movers.Begin(maps.Values(r.sessions)) }
@@ -56,7 +43,7 @@ func (s *Session) mayMove() bool {
 // arrive takes in a session from another relay, whatever the limits on clients are. It is told which of its settings it has from its class.
 // attach gives it its connection. outdated is any analyzer: it stands in for the
 // database's until that is fetched, which happens before any statement is sent.
-func (r *Relay) arrive(m Moving, inherited uint8, outdated *effects.Analyzer, attach func(*Session) (Link, error)) (*Session, error) {
+func (r *Relay) arrive(m takeover.Moving, inherited uint8, outdated *effects.Analyzer, attach func(*Session) (Link, error)) (*Session, error) {
 	r.tick()
 	state := m.State
 	s := &Session{

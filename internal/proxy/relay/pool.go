@@ -89,7 +89,7 @@ func pidsOf(backends []*pool.Backend) []uint32 {
 // schedule carries out the turn's decisions.
 func (r *Relay) schedule() {
 	r.sched.Begin(pool.Facts{
-		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.successor(), Near: r.zone.Replicas,
+		Now: r.now, Heard: r.frontier.Heard(), Frontier: &r.frontier.Latest, Successor: r.view.Successor(), Near: r.zone.Replicas,
 		Share: r.view.Share, Serving: r.serving(), LogLags: r.logLag.StopsWrites(),
 		StackDepth: r.cfg.StackDepth, ReplicaWait: r.cfg.ReplicaWait, QueueTimeout: r.cfg.QueueTimeout,
 	})

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/doom"
@@ -10,7 +9,6 @@ import (
 	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -18,29 +16,9 @@ import (
 
 // This file carries a session on from what package takeover has read of its checkpoint.
 
-// Inherited is a session as another process has left it.
-type Inherited struct {
-	Login
-	*takeover.Remains
-}
-
-// Inherit reads what Session.Checkpoint has appended, and needs no relay. See takeover.Read.
-func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer, login func(cell uint32) (Login, error)) (in *Inherited, farewell []byte, err error) {
-	in = &Inherited{}
-	in.Remains, farewell, err = takeover.Read(record, saved, restorer, func(cell uint32) (err error) {
-		in.Login, err = login(cell)
-		return err
-	})
-	if err != nil {
-		return nil, farewell, err
-	}
-	return in, nil, nil
-}
-
 // TakeOver is Arrive for an inherited session. catchUp may give it more input, and must have it checkpointed.
-func (r *Relay) TakeOver(in *Inherited, outdated *effects.Analyzer, attach func(*Session) (Link, error), catchUp func()) error {
-	moving := Moving{Login: in.Login, Key: in.Key, Address: in.Address, Age: r.world.Clock().Sub(in.Born), State: in.State, Unheard: in.Unheard}
-	s, err := r.arrive(moving, in.Inherited, outdated, attach)
+func (r *Relay) TakeOver(in *takeover.Inherited, outdated *effects.Analyzer, attach func(*Session) (Link, error), catchUp func()) error {
+	s, err := r.arrive(in.AsMoving(r.world.Clock()), in.Inherited, outdated, attach)
 	if err != nil {
 		return err
 	}

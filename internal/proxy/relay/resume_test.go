@@ -54,7 +54,7 @@ func (c simpleClient) keep() *keptClient {
 func (c *keptClient) checkpoint() { c.slot.Commit(c.s.Checkpoint(nil)) }
 
 // inherit ends the session without a word to its client, and carries on from its last checkpoint.
-func (c *keptClient) inherit(meanwhile ...func(*Inherited)) simpleClient {
+func (c *keptClient) inherit(meanwhile ...func(*takeover.Inherited)) simpleClient {
 	t, old := c.w.t, c.s
 	c.w.relay.keeping.arena.EndTurn()
 	source, err := checkpoint.NewSource(c.memory)
@@ -62,7 +62,7 @@ func (c *keptClient) inherit(meanwhile ...func(*Inherited)) simpleClient {
 	saved, err := source.Read(c.slot.Cell())
 	testkit.Must(t, err)
 	analyzer := old.class.db.Analyzer()
-	in, farewell, _ := Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity}, nil })
+	in, farewell, _ := takeover.Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity}, nil })
 	b := old.backend
 	if old.close(); b != nil {
 		b.retire()

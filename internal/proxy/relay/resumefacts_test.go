@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/shared/effects"
 )
 
@@ -38,7 +39,7 @@ func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
 	const hang = time.Minute
 	for _, request := range bothProtocols {
 		w, c := sendInBlock(t, request)
-		c.inherit(func(in *Inherited) { in.StillFor = hang })
+		c.inherit(func(in *takeover.Inherited) { in.StillFor = hang })
 		c.inherit()
 		w.want("the agent is asked about all of the hang", c.s.kept.Heir().Doubt.Unwatched > hang, true)
 		w.want("the answer", c.answer(), "")
@@ -48,7 +49,7 @@ func TestAWriteRunsAgainAfterItsWorkerHasHung(t *testing.T) {
 func TestAWriteThatMayHaveBeenTerminatedIsNotRunAgain(t *testing.T) {
 	for _, request := range bothProtocols {
 		w, c := sendInBlock(t, request)
-		c.inherit(func(in *Inherited) { in.Unwatched = true })
+		c.inherit(func(in *takeover.Inherited) { in.Unwatched = true })
 		c.inherit()
 		w.want("the answer", c.answer(), failure.CodeSerialization)
 	}
@@ -60,7 +61,7 @@ func TestACancelWaitsForItsSessionToArrive(t *testing.T) {
 			cancel := func(c *keptClient) {
 				began := c.s.w.clock.Began()
 				c.w.now += time.Second
-				c.inherit(func(in *Inherited) { c.w.relay.CancelBegunBy(in.Key, began+after) })
+				c.inherit(func(in *takeover.Inherited) { c.w.relay.CancelBegunBy(in.Key, began+after) })
 			}
 			w, c := sendInBlock(t, request)
 			cancel(c)
@@ -120,7 +121,7 @@ func TestASuccessorHasAMomentForAVerdictWhateverTheRequestHasWaited(t *testing.T
 	w, c := sendInBlock(t, simpleQuery(insertRow))
 	w.crash()
 	w.now += w.relay.cfg.Hold
-	c.inherit(func(in *Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
+	c.inherit(func(in *takeover.Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-w.relay.cfg.Hold) })
 	w.wait(w.relay.longWait() / 2)
 	w.want("it still waits", c.s.kept.Heir().Waits(), true)
 }
@@ -180,7 +181,7 @@ func TestAnOutageThatBeginsWhileAWorkerHangsCountsFromThen(t *testing.T) {
 		w, c := sendInBlock(t, request)
 		hold := w.relay.cfg.Hold
 		w.crash()
-		c.inherit(func(in *Inherited) { in.Began, in.StillFor = in.Began.Add(-hold/2), hold/2 })
+		c.inherit(func(in *takeover.Inherited) { in.Began, in.StillFor = in.Began.Add(-hold/2), hold/2 })
 		w.wait(hold * 4 / 10)
 		w.want("before the limit", len(c.link.out), 0)
 		w.wait(hold / 10)

@@ -107,16 +107,6 @@ func (b *Backend) inZone() bool {
 	return !b.replica && b.r.zone.Primary || slices.Contains(b.r.zone.Replicas, b.id.Node)
 }
 
-// successor returns the standby that will most likely be the next primary, or nothing.
-func (r *Relay) successor() string {
-	for _, n := range r.view.Nodes {
-		if n.Successor {
-			return n.Name
-		}
-	}
-	return ""
-}
-
 // servesAlone reports whether the primary should serve a read that a replica could.
 func (r *Relay) servesAlone(w *work) bool {
 	return w.proof.Ticket() == 0 && !w.history.Recovered() && !w.train.Planned() && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&

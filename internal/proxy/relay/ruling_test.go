@@ -10,6 +10,7 @@ import (
 
 	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/tools/testkit"
@@ -83,7 +84,7 @@ func TestASuccessorRefusesWithinTheLimitIfItStillCan(t *testing.T) {
 	hold := w.relay.cfg.Hold
 	w.crash()
 	w.now += hold
-	c.inherit(func(in *Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-hold*95/100) })
+	c.inherit(func(in *takeover.Inherited) { in.Owed, in.WaitingSince = true, w.Clock().Add(-hold*95/100) })
 	w.wait(hold * 4 / 100)
 	w.want("it still waits", c.s.kept.Heir().Waits(), false)
 }

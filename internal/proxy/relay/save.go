@@ -33,10 +33,7 @@ type keeping struct {
 }
 
 // Login is what the sessions of a class have in common.
-type Login struct {
-	Who             Identity
-	SnapshotDefault bool
-}
+type Login = takeover.Login
 
 // kept is a session's part.
 type kept = takeover.Kept[*class, *Backend]
@@ -46,7 +43,7 @@ func (r *Relay) KeepIn(arena *checkpoint.Arena, encode func(Login) []byte) {
 	stamp := func(c *class) (takeover.Stamp, bool) {
 		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault}, c.sessions != 0
 	}
-	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c *class) []byte { return encode(Login{c.Identity, c.snapshotDefault}) })}
+	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c *class) []byte { return encode(Login{Who: c.Identity, SnapshotDefault: c.snapshotDefault}) })}
 }
 
 // SaveLogins brings the classes' notes up to date. It is told of credentials that have changed within.

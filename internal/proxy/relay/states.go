@@ -103,7 +103,7 @@ var terminateMessage = wire.Begin(nil, wire.Terminate)
 
 func (r *Relay) dial(n *pool.Node) {
 	c := n.Class.Owner.(*class)
-	node, known := r.node(n.Name)
+	node, known := r.view.Node(n.Name)
 	login, who, ok := r.prepareLogin(c, n.Name)
 	if !ok && login.Obstacle() != "" {
 		n.Bar(r.now + lifecycle.DialRetry)

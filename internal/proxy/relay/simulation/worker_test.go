@@ -12,6 +12,7 @@ import (
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -259,7 +260,7 @@ func (c *client) takeOver(source *checkpoint.Source, restorer *session.Restorer,
 		c.dismiss(nil)
 		return
 	}
-	in, farewell, err := relay.Inherit(saved.Record, saved, restorer, func(cell uint32) (relay.Login, error) {
+	in, farewell, err := takeover.Inherit(saved.Record, saved, restorer, func(cell uint32) (relay.Login, error) {
 		note, err := source.Note(cell)
 		w.must(err)
 		i, err := strconv.Atoi(string(note))
