@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/lifesigns"
+	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/prepared"
@@ -51,7 +52,7 @@ type Backend struct {
 	probes        proof.Probes
 	beforeProbe   []waiter // reads that ended before the next probe to be answered
 	checks        judgement.Checks
-	notifications ring.Queue[heldNotification]
+	notifications listen.Held
 	withheld      rounds.Withheld
 	warmth        warm.Warmth
 	parting       fence.Parting

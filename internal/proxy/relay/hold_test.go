@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -160,6 +161,7 @@ func TestAReplyThatOutlivesItsLeaseIsHeld(t *testing.T) {
 }
 
 func TestNotificationsWaitForTheQuorumInOrder(t *testing.T) {
+	const count = listen.MaxHeld + 10
 	for _, listen := range []string{"listen a", "load 'listener'"} {
 		w := newAsyncSimulation(t)
 		w.view.Share = 4
@@ -172,7 +174,6 @@ func TestNotificationsWaitForTheQuorumInOrder(t *testing.T) {
 		}
 		w.quorumDelay = never
 		w.wait(20 * time.Millisecond)
-		const count = maxHeldNotifications + 10
 		for _, s := range w.servers {
 			for range count {
 				if s.backend == listener.backend {

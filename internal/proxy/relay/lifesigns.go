@@ -68,7 +68,7 @@ func (b *Backend) answeredPing(sent byte) {
 		}
 	case sent == wire.Sync:
 		l.Delivering()
-		b.afterNotifications(func() {
+		b.notifications.After(func() {
 			l.Delivered()
 			s.hub.HeardAll()
 		})

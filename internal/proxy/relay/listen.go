@@ -41,7 +41,7 @@ func (h *hub) Stir()                  { h.r.hubNews = true }
 func (h *hub) AfterNotifications(then func()) bool {
 	b := h.session.backend
 	if b != nil {
-		b.afterNotifications(then)
+		b.notifications.After(then)
 	}
 	return b != nil
 }

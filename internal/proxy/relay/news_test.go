@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -70,10 +71,11 @@ func TestAListenersRequestWaitsForNotificationsThatAreHeld(t *testing.T) {
 	c.s.Receive(encode(&pgproto3.Query{}))
 	// Its proof comes later than that of the round trip's reply.
 	hub.backend.r.notifying = append(hub.backend.r.notifying, hub.backend)
-	*hub.backend.notifications.Push() = heldNotification{ticket: w.relay.frontier.Ticket() + 1<<20, msg: encodeNotification("a")}
+	hub.backend.notifications.Add(encodeNotification("a"), w.relay.frontier.Ticket()+1<<20)
 	w.wait(time.Second)
 	w.want("before the proof", c.link.answers(), "I")
-	hub.backend.notifications.Front().ticket = w.relay.frontier.Ticket()
+	held := opened(reflect.ValueOf(&hub.backend.notifications).Elem().FieldByName("queue")).Addr().MethodByName("Front").Call(nil)[0]
+	opened(held.Elem().FieldByName("ticket")).Set(reflect.ValueOf(w.relay.frontier.Ticket()))
 	w.wait(time.Second)
 	w.want("afterwards", c.link.answers(), "AZ")
 }

@@ -1,24 +1,10 @@
 package relay
 
-import (
-	"holdfast/internal/proxy/relay/ring"
-	"holdfast/internal/proxy/route"
-)
-
 // A notification tells of a commit, so it is held like a reply. It answers no request, and has a queue of its own.
-
-// maxHeldNotifications is how many may wait before their backend is paused.
-const maxHeldNotifications = 1024
-
-type heldNotification struct {
-	ticket route.Ticket
-	msg    []byte
-	then   func() // set instead by afterNotifications
-}
 
 // notified takes a notification, and keeps it until the commit that sent it is safe.
 func (b *Backend) notified(msg []byte) {
-	r, first := b.r, b.notifications.Len() == 0
+	r, first := b.r, !b.notifications.Any()
 	if len(b.users) != 1 {
 		return
 	}
@@ -33,19 +19,9 @@ func (b *Backend) notified(msg []byte) {
 		if first {
 			r.notifying = append(r.notifying, b)
 		}
-		*b.notifications.Push() = heldNotification{ticket: r.frontier.Ticket(), msg: snapshot(msg)}
-		if b.notifications.Len() >= maxHeldNotifications {
+		if b.notifications.Add(msg, r.frontier.Ticket()); b.notifications.Full() {
 			b.pause()
 		}
-	}
-}
-
-// afterNotifications calls then once those that have come so far are passed on, unless the backend is lost first.
-func (b *Backend) afterNotifications(then func()) {
-	if b.notifications.Len() == 0 {
-		then()
-	} else {
-		*b.notifications.Push() = heldNotification{then: then}
 	}
 }
 
@@ -56,23 +32,16 @@ func (r *Relay) releaseNotifications() {
 	r.notifying = nil
 	for _, b := range notifying {
 		held := &b.notifications
-		full := held.Len() >= maxHeldNotifications
-		for len(b.users) == 1 && held.Len() > 0 && b.rest == 0 {
-			if held.Front().then != nil {
-				held.Pop().then()
-				continue
-			}
-			if _, proven := r.frontier.Proves(route.Claim{Ticket: held.Front().ticket}); !proven {
-				break
-			}
-			b.users[0].notified(held.Pop().msg)
+		full := held.Full()
+		for more := true; more && len(b.users) == 1 && b.rest == 0; {
+			more = held.PassOne(&r.frontier, b.users[0].notified)
 		}
 		if len(b.users) != 1 {
-			*held = ring.Queue[heldNotification]{}
-		} else if full && held.Len() < maxHeldNotifications {
+			held.Drop()
+		} else if full && !held.Full() {
 			b.resume()
 		}
-		if held.Len() > 0 {
+		if held.Any() {
 			r.notifying = append(r.notifying, b)
 		}
 	}
