@@ -21,6 +21,7 @@ import (
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
+	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
@@ -45,7 +46,6 @@ type Backend struct {
 	id      control.Backend
 	addr    string
 	replica bool         // what the view makes of its node
-	standby bool         // what the server last said of itself
 	ticket  route.Ticket // whose answer confirms it
 
 	cancelDial    func()
@@ -74,8 +74,7 @@ type Backend struct {
 	settings        session.Settings // where they differ from a new connection's
 	given           settings.Given
 	login           login.Backend
-	reported        session.Settings
-	reportedHash    uint64
+	reported        reported.Server
 	snapshotDefault bool
 	statements      prepared.Set
 	lastUser        *Session
@@ -96,12 +95,12 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, block.IsSnapshot(g.Isolation)
 	b.life.Connected(g.EndToEnd, g.Loopback)
 	for name, value := range g.Parameters {
-		b.report(name, value)
+		b.reported.Note(name, value)
 	}
 	switch {
 	case b.State != pool.Dialing:
 		link.Close()
-	case b.standby != b.replica:
+	case b.reported.Standby() != b.replica:
 		b.Node.Rest(r.now + lifecycle.DialRetry)
 		b.retire()
 	default:
@@ -123,18 +122,6 @@ func (r *Relay) confirmBackends() {
 			b.offer()
 		}
 	}
-}
-
-// report notes a ParameterStatus. Clients talk to a primary, whoever answers.
-func (b *Backend) report(name, value string) {
-	if name == "in_hot_standby" {
-		b.standby, value = value == "on", "off"
-	}
-	if old, had := b.reported.Get(name); had {
-		b.reportedHash -= session.HashPair(name, old)
-	}
-	b.reported.Set(name, value)
-	b.reportedHash += session.HashPair(name, value)
 }
 
 func (b *Backend) forgetEverything() {
@@ -301,7 +288,7 @@ func (b *Backend) message(msg []byte) {
 	case kind == wire.ParameterStatus:
 		body := wire.Body(msg)
 		b.fixParameters()
-		b.report(b.r.texts.Share(body.String()), b.r.texts.Share(body.String()))
+		b.reported.Note(b.r.texts.Share(body.String()), b.r.texts.Share(body.String()))
 	case kind == wire.NotificationResponse:
 		b.notified(msg)
 	case kind == wire.ErrorResponse && string(wire.Field(msg, 'V')) != wire.SeverityError:

@@ -39,7 +39,7 @@ func (s *Session) mayDelegate() bool {
 	case !r.cfg.ReplicaReads || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
 	case s.class.Replicas.Waiting() > s.class.Replicas.Open()*r.cfg.StackDepth: // the blocks must end, for their backends to move there
 	case w.Status() != wire.InBlock || w.backendBlock != block.AsClients || w.flight.Open() || w.flight.Pending() > 0 || w.out.Len() > 0 || w.cancelled():
-	case w.snapshot || s.defaultsToSnapshot(s.class.snapshotDefault):
+	case w.snapshot || s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault):
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
 	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any():
 	default:

@@ -126,7 +126,7 @@ func (s *Session) openBlock() {
 		s.run(w.OpenedBy().Statement, exchange.Support).readAs(exchange.BlockOpened)
 		level = w.OpenedBy().Effects.Isolation
 	}
-	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.defaultsToSnapshot(s.backend.snapshotDefault)
+	w.snapshot = level == effects.Snapshot || level == effects.DefaultIsolation && s.eagerSettings().DefaultsToSnapshot(s.backend.snapshotDefault)
 	if level == effects.DefaultIsolation && !w.snapshot && (w.HasBlock() || w.journal.Verifying()) {
 		// A reload may have raised the default, and nothing reports that.
 		if w.own.Note(exchange.OwesIsolation); !w.HasBlock() {
@@ -159,15 +159,6 @@ func (s *Session) failBlock() {
 func (s *Session) reopenBlock() {
 	s.run(sqlBegin, exchange.Support).readAs(exchange.BlockOpened)
 	s.failBlock()
-}
-
-// defaultsToSnapshot reports whether the session's transactions are repeatable
-// read or serializable unless they say otherwise, given whether the server's are.
-func (s *Session) defaultsToSnapshot(server bool) bool {
-	if level := s.eagerSettings().Isolation; level != effects.DefaultIsolation {
-		return level == effects.Snapshot
-	}
-	return server
 }
 
 // endBlock runs COMMIT or ROLLBACK.

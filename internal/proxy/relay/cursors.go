@@ -108,23 +108,14 @@ func (s *Session) answerFetch(answer *cursors.Answer, limit int) bool {
 // describeCursor answers a Describe of a kept cursor, or of a FETCH from one. It reports whether the message is that.
 func (s *Session) describeCursor(msg []byte, kind byte, name []byte) bool {
 	w := s.w
-	p, command := w.portals.Get(name), effects.CursorCommand{Verb: effects.FetchCursor}
-	var c *session.Cursor
-	if st := s.statements.Get(name); kind == 'S' && st != nil && st.Query != nil {
-		command, c = s.cursors.CommandOn(st.Query.Statements, st.Text, s.told.Lexing)
-		p = nil
-	} else if kind == 'P' && p != nil {
-		command, c = s.cursors.CommandOn(p.Query.Statements, p.Statement.Text, s.told.Lexing)
-	} else if found, kept := s.cursors.Get(string(name)); kind == 'P' && kept {
-		c = &found
-	}
-	if c == nil || command.Verb != effects.FetchCursor {
+	c, formats := s.cursors.Described(kind, name, s.statements.Get(name), w.portals.Get(name), s.told.Lexing)
+	if c == nil {
 		return false
 	}
 	if !s.take(s.w.checkUsable()) {
 		return true
 	}
-	description := cursors.Describe(c.Result, p.ResultFormats())
+	description := cursors.Describe(c.Result, formats)
 	if w.Consume(len(msg)); kind == 'S' {
 		w.out.Add(frontend.DescribeNoParameters)
 	}

@@ -63,7 +63,7 @@ func (o *asking) IsPastMoving() bool {
 func (o *asking) ReadsCommitted() bool {
 	s, w := (*Session)(o), o.w
 	level := w.OpenedBy().Effects.Isolation
-	return level == effects.ReadCommitted || level == effects.DefaultIsolation && !s.defaultsToSnapshot(s.backend.snapshotDefault)
+	return level == effects.ReadCommitted || level == effects.DefaultIsolation && !s.eagerSettings().DefaultsToSnapshot(s.backend.snapshotDefault)
 }
 
 func (o *asking) BeginsBySetting(stmts []effects.Statement, i int, bind []byte, name string) bool {

@@ -19,7 +19,7 @@ func (s *Session) greet() {
 		c.logins.CompleteDateStyle(&s.startup, &s.settings)
 	}
 	if b := s.backend; b != nil {
-		if version, _ := b.reported.Get("server_version"); login.CleanApplicationName(&s.startup, &s.settings, version) {
+		if version, _ := b.reported.Values().Get("server_version"); login.CleanApplicationName(&s.startup, &s.settings, version) {
 			s.eager.Outdate()
 		}
 	}

@@ -28,21 +28,12 @@ type lending struct {
 	alters  altersystem.Change
 }
 
-// met returns the needs that the proxy meets for the session.
-func (s *Session) met() effects.Needs {
-	kind, has := s.settings.Get(probe.PIDsSetting)
-	if !has {
-		kind, _ = s.class.logins.DefaultOf(probe.PIDsSetting)
-	}
-	return standin.Met(kind)
-}
-
 // rewrite returns the text with stand-ins, or nil if it needs none.
 func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewritten {
 	if !currval.Reads(stmts) && !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs != 0 }) {
 		return nil
 	}
-	met := s.met() | effects.ComputedNames
+	met := standin.MetFor(&s.settings, &s.class.logins) | effects.ComputedNames
 	if s.class.db.Analyzer().Builtin() {
 		met &= effects.OwnPID
 	}
@@ -103,7 +94,7 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 	if flags&(effects.OwnTransaction|effects.Unparsed) == effects.OwnTransaction && !w.inBlock() && len(stmts) == 1 {
 		needs, hidden = needs&effects.OwnPID, hidden&^effects.Notifies // it must come first in its transaction
 	}
-	met := s.met()
+	met := standin.MetFor(&s.settings, &s.class.logins)
 	needs, hidden = needs&met, hidden&met
 	if e := standin.Refusal(needs, hidden); e != nil {
 		s.refuse(e)

@@ -14,9 +14,9 @@ func (s *Session) noteParameters() {
 		return
 	}
 	switch w.params = nil; {
-	case s.told != nil && s.told.Hash == b.reportedHash:
+	case s.told != nil && s.told.Hash == b.reported.Hash():
 	case w.sets.Borrower() != nil:
-		w.params = s.eagerSettings().Agree(s.told, &s.backend.reported, s.backend.reportedHash)
+		w.params = s.eagerSettings().Agree(s.told, s.backend.reported.Values(), s.backend.reported.Hash())
 	default:
 		w.params = b.parameters()
 	}
@@ -43,7 +43,7 @@ func (b *Backend) fixParameters() {
 
 // parameters returns what the backend has reported, as a value that sessions share.
 func (b *Backend) parameters() *session.Parameters {
-	return b.r.reported.Of(&b.reported, b.reportedHash)
+	return b.r.reported.Of(b.reported.Values(), b.reported.Hash())
 }
 
 // oweParameters takes the values that the next ReadyForQuery reports, where no backend's word gives them.

@@ -5,7 +5,6 @@ import (
 	"holdfast/internal/proxy/relay/leftover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 // leftBehind is what a transaction leaves on its backend.
@@ -52,13 +51,5 @@ func (s *Session) setPin(pin session.Holdings) {
 	}
 	if s.pin = pin; pin&session.TemporaryObjects == 0 && s.backend != nil {
 		s.backend.triggers.Detach()
-	}
-}
-
-// noteFailed follows a statement that has failed with an error other than a mistake in its text. No rollback
-// takes back a seed or a connection, so one that is not understood may have left as much as if it had succeeded.
-func (s *Session) noteFailed(st *effects.Statement, failure []byte) {
-	if flags := s.flagsOf(st); flags&effects.Opaque != 0 && (flags&effects.Unparsed == 0 || len(wire.Field(failure, 'W')) > 0) {
-		s.w.doubts.LoseTrack()
 	}
 }

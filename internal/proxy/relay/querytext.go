@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
@@ -48,7 +49,7 @@ func goesAsWritten(s *Session, stmts []effects.Statement) bool {
 	if !effects.ShowsText(stmts) {
 		return false
 	}
-	replaced := effects.Replaced & (s.met() | effects.ComputedNames)
+	replaced := effects.Replaced & (standin.MetFor(&s.settings, &s.class.logins) | effects.ComputedNames)
 	lacked := func(oid uint32) bool {
 		return s.sequences.Lacked(func(has uint32) bool {
 			return (has == oid || oid == effects.AnyCurrval && has != session.Lastval) && !slices.Contains(s.w.delta.Advanced, has)

@@ -247,7 +247,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 			s.noteMade(e, st)
 		}
 		if blame.MayHaveRun {
-			s.noteFailed(&e.fx[0], msg)
+			w.doubts.NoteFailure(s.flagsOf(&e.fx[0]), msg)
 		}
 		s.keepNamesBefore(len(e.fx))
 	}

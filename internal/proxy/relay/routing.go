@@ -17,7 +17,7 @@ func (s *Session) route() {
 	if !w.plan.Surveyed() && !s.survey() {
 		return
 	}
-	if w.plan.Read() && !w.avoid.Replicas() && !s.largeRead.Is(w.first) && r.cfg.ReplicaReads && r.view.Share > 1 && !s.defaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
+	if w.plan.Read() && !w.avoid.Replicas() && !s.largeRead.Is(w.first) && r.cfg.ReplicaReads && r.view.Share > 1 && !s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return

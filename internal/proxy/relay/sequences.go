@@ -93,15 +93,8 @@ func (s *Session) lendSequences(stmts []effects.Statement) {
 	if len(s.sequences) == 0 && !w.currvals.Lent() && !w.values.Differs() || !currval.Reads(stmts) || w.comesFirstInTransaction(stmts) {
 		return
 	}
-	text, doubted := s.drawing().Lend(stmts, w.doubts.Opaque() || s.pin == session.Unnamed)
-	w.currvals.Lend()
-	if s.carrying().Set(probe.SequenceSetting, &text, true, exchange.Support); doubted != "" && s.class.db.Analyzer().RunsDo() {
-		s.carrying().Set(probe.DoubtedSetting, &doubted, true, exchange.Support)
-		s.run(sqlSettleDoubted, exchange.Support)
-	}
+	s.drawing().LendTo((*sender)(s), stmts, w.doubts.Opaque() || s.pin == session.Unnamed)
 }
-
-var sqlSettleDoubted = session.Own(probe.SettleDoubted)
 
 // noteParseDraws comes ahead of statements that are to be parsed, and may never run.
 func (s *Session) noteParseDraws(stmts []effects.Statement) {

@@ -23,7 +23,7 @@ func (b *Backend) offer() {
 	if b.State != pool.Busy || len(b.users) > 0 {
 		return
 	}
-	b.change(lifecycle.Left{Tainted: b.reuse.Tainted(), Owes: b.queue.Len() > 0, Cancelled: b.cancels > 0, Status: b.status, Replica: b.replica, Standby: b.standby}.Next())
+	b.change(lifecycle.Left{Tainted: b.reuse.Tainted(), Owes: b.queue.Len() > 0, Cancelled: b.cancels > 0, Status: b.status, Replica: b.replica, Standby: b.reported.Standby()}.Next())
 }
 
 // change carries a step out.

@@ -51,7 +51,7 @@ func TestAStatementDoesNotKeepTheRestOfItsName(t *testing.T) {
 func TestALongReportedValueIsNotKeptForOthers(t *testing.T) {
 	b := &Backend{r: newSimulation(t, 1, 2).relay}
 	long := strings.Repeat("x", 1<<20)
-	b.reported.Set("search_path", long)
+	b.reported.Note("search_path", long)
 	if b.parameters().Get("search_path") != long || len(b.r.reported) > 0 {
 		t.Error("it is lost, or shared")
 	}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/portals"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -143,3 +144,21 @@ var (
 	ErrEncoding = failure.Explained(failure.New(failure.CodeUnsupported, "a held cursor cannot be fetched in another client encoding than it was declared in"),
 		"The cursor has not moved. The proxy keeps its rows.", "Set the encoding back, or declare the cursor again.")
 )
+
+// Described returns the kept cursor that a Describe of that kind names, or from which its statement or portal fetches, and else nil.
+// st and p are the session's statement and portal of that name, if it has any.
+func (k *Kept) Described(kind byte, name []byte, st *session.Statement, p *portals.Portal[Answer], lexing effects.Lexing) (c *session.Cursor, formats []byte) {
+	command := effects.CursorCommand{Verb: effects.FetchCursor}
+	if kind == 'S' && st != nil && st.Query != nil {
+		command, c = k.CommandOn(st.Query.Statements, st.Text, lexing)
+		p = nil
+	} else if kind == 'P' && p != nil {
+		command, c = k.CommandOn(p.Query.Statements, p.Statement.Text, lexing)
+	} else if found, kept := k.Get(string(name)); kind == 'P' && kept {
+		c = &found
+	}
+	if c == nil || command.Verb != effects.FetchCursor {
+		return nil, nil
+	}
+	return c, p.ResultFormats()
+}

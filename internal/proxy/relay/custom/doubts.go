@@ -1,6 +1,9 @@
 package custom
 
-import "holdfast/internal/shared/effects"
+import (
+	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/wire"
+)
 
 // Doubts is the settings that an attempt's last statements may have been the first to make, and that are yet to be read.
 type Doubts struct {
@@ -80,3 +83,11 @@ func (k *Doubts) RunsLate() bool { return k.late }
 
 // MadeDeferrable reports whether the attempt has made such a trigger.
 func (k *Doubts) MadeDeferrable() bool { return k.madeDeferrable }
+
+// NoteFailure follows a statement with those effects that has failed with an error other than a mistake in its text. No rollback
+// takes back a seed or a connection, so one that is not understood may have left as much as if it had succeeded.
+func (k *Doubts) NoteFailure(flags effects.Flags, response []byte) {
+	if flags&effects.Opaque != 0 && (flags&effects.Unparsed == 0 || len(wire.Field(response, 'W')) > 0) {
+		k.LoseTrack()
+	}
+}

@@ -103,3 +103,12 @@ func hashPlanned(settings *session.Settings, a *effects.Analyzer) (hash uint64) 
 	}
 	return hash
 }
+
+// DefaultsToSnapshot reports whether the session's transactions are repeatable
+// read or serializable unless they say otherwise, given whether the server's are.
+func (e *Settings) DefaultsToSnapshot(server bool) bool {
+	if level := e.Isolation; level != effects.DefaultIsolation {
+		return level == effects.Snapshot
+	}
+	return server
+}

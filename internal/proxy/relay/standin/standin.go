@@ -11,6 +11,7 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/tally"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -133,4 +134,13 @@ func Startup(first, settings *session.Settings, greeted *session.Parameters, del
 		}
 	}
 	return startup
+}
+
+// MetFor is Met for a session with those settings.
+func MetFor(settings *session.Settings, logins *login.Class) effects.Needs {
+	kind, has := settings.Get(probe.PIDsSetting)
+	if !has {
+		kind, _ = logins.DefaultOf(probe.PIDsSetting)
+	}
+	return Met(kind)
 }
