@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/probe"
 )
@@ -19,7 +20,7 @@ const (
 	terminatePause = 3 * time.Millisecond
 )
 
-var _ relay.Terminator = world{}
+var _ fence.Terminator = world{}
 
 func (w world) Terminate(who relay.Identity, backends []control.Backend, done func(alive []uint32, err error)) {
 	nodes := w.standing.nodes

@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -34,25 +34,15 @@ func (r *Relay) askForRoom(c *class, refusal *wire.Error) {
 	}
 }
 
-// closeSpare leaves each class no more backends on the primary than it has sessions, as far as they are idle.
-// If there are none such it closes one that has idled, since the agent and direct connections take some of the limit.
+// closeSpare makes room on the primary under a limit.
 func (r *Relay) closeSpare(l *control.Limited) {
-	open, closed := map[*class]int{}, false
-	var idled *Backend
-	for _, idle := range [...]bool{false, true} {
-		for _, b := range snapshot(r.backends) {
-			if b.id.Node != r.view.Primary || b.State == pool.Closing || idle != (b.State == pool.Idle) || !b.class.CountsAgainst(l) {
-				continue
-			}
-			if open[b.class]++; idle && open[b.class] > b.class.sessions {
-				closed = true
-				b.retire()
-			} else if idle && r.now-b.Since > pool.Stall {
-				idled = b
-			}
+	var room lifecycle.Room
+	for _, b := range r.backends {
+		if b.id.Node == r.view.Primary && b.class.CountsAgainst(l) {
+			room.Count(&b.Backend, b.class.Class, b.class.sessions)
 		}
 	}
-	if !closed && idled != nil {
-		idled.retire()
+	for _, b := range room.Spare(r.now) {
+		backendOf(b).retire()
 	}
 }

@@ -53,7 +53,11 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(needing, stmts, bind)) || !s.take(s.backend.reuse.CheckCompiled(needing, stmts)) || !s.take(s.backend.checkRoom()) {
 		return false
 	}
-	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) || s.cannotBeUndone(stmts) && !s.take(s.checkRows()) {
+	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) {
+		return false
+	}
+	// No row may be half passed on while statements commit, or act outside the transaction.
+	if _, _, flags := s.needsOf(stmts); flags&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 && !s.take(s.checkRows()) {
 		return false
 	}
 	if !s.backend.login.Exact() && !s.take(s.backend.login.CheckDefaults(s.outline(), stmts, bind)) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind)) {
@@ -131,16 +135,6 @@ func (s *Session) checkTerms(stmts []effects.Statement) flow.Step {
 		}
 	}
 	return flow.Step{}
-}
-
-// cannotBeUndone reports whether statements may commit or act outside the transaction, so that no row may be half passed on meanwhile.
-func (s *Session) cannotBeUndone(stmts []effects.Statement) bool {
-	for i := range stmts {
-		if s.flagsOf(&stmts[i])&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // checkSettingsLimit refuses statements that could take the session past its limit.

@@ -6,7 +6,9 @@ import (
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/relay/portals"
 	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/session"
@@ -28,7 +30,7 @@ func (s *Session) parse(msg []byte) {
 	w, body := s.w, wire.Body(msg)
 	name, text := body.String(), body.String()
 	taken := len(name) > 0 && s.statements.Get(name) != nil
-	if !s.take(frontend.Check(&body, name)) || len(name) > 0 && !taken && !s.mayDefine() {
+	if !s.take(frontend.Check(&body, name)) || len(name) > 0 && !taken && !s.take(flow.RefuseWith(limits.Statements(s.r.cfg.MaxStatements, &s.statements))) {
 		return
 	}
 	if w.journal.Dropped() && s.statements.Logged() > highWater {
@@ -94,15 +96,6 @@ func (s *Session) refuseDuplicate(name []byte, draft *session.Statement, local b
 	s.backend.statements.LoseUnnamed()
 	s.send(draft.AppendParse(nil, ""), exchange.Support)
 	s.sendRefusal(e)
-}
-
-// mayDefine refuses one statement too many.
-func (s *Session) mayDefine() bool {
-	full := s.statements.Len() >= s.r.cfg.MaxStatements
-	if full {
-		s.refuse(failure.Limit("the number of prepared statements", s.r.cfg.MaxStatements))
-	}
-	return !full
 }
 
 // lookup returns a statement that a message names, and what it does. It

@@ -6,7 +6,9 @@ import (
 
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/frontend"
+	"holdfast/internal/proxy/relay/limits"
 	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/script"
@@ -228,7 +230,7 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	case frontend.Reserved([]byte(st.Name)):
 		s.refuse(failure.Reserved(st.Name))
 		return false
-	case st.Kind == effects.Prepare && target == nil && !s.mayDefine():
+	case st.Kind == effects.Prepare && target == nil && !s.take(flow.RefuseWith(limits.Statements(s.r.cfg.MaxStatements, &s.statements))):
 		return false
 	case st.Kind == effects.Execute && target != nil:
 		return s.effectsOf(target) != nil && s.keptItsColumns(target) && s.enter(nil, s.executes(st), nil) && s.mirrorToRun(st.Name, target)

@@ -22,15 +22,9 @@ func (b *Backend) noteUnfenced() {
 	}
 }
 
-// Terminator is a World that can reach a server whose agent is away.
-type Terminator interface {
-	// Terminate ends some of a role's backends on one node, and tells which still live a moment later.
-	Terminate(who Identity, backends []control.Backend, done func(alive []uint32, err error))
-}
-
 // fenceLeftovers is part of the sweep.
 func (r *Relay) fenceLeftovers() {
-	if world, able := r.world.(Terminator); able {
+	if world, able := r.world.(fence.Terminator); able {
 		if t := r.fences.Terminate(r.now); t != nil {
 			world.Terminate(t.Role.Identity, t.Backends, func(alive []uint32, err error) {
 				r.tick()

@@ -83,3 +83,11 @@ func Tablespace(nodes []control.Node) *wire.Error {
 	}
 	return nil
 }
+
+// Statements returns the refusal of another prepared statement, if a session has the most that it may.
+func Statements(most int, own *session.Statements) *wire.Error {
+	if own.Len() >= most {
+		return failure.Limit("the number of prepared statements", most)
+	}
+	return nil
+}
