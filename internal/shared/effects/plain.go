@@ -181,8 +181,9 @@ func (r *plainReader) plainName() []byte {
 
 func (r *plainReader) readName(place *uint8) bool {
 	name := r.plainName()
-	// Any name may be a type's, in a cast or before a literal.
-	if len(name) == 0 || !r.wantsRelation && r.typeActs(name) || isCommandID(string(name)) {
+	// Any name may be a type's, in a cast or before a literal, unless it qualifies another. ORMs put the table's name before each
+	// column's, and that is a row type in every tenant's schema.
+	if len(name) == 0 || !r.wantsRelation && !r.Is(r.ahead, ".") && r.typeActs(name) || isCommandID(string(name)) {
 		return false
 	}
 	meaning, qualified, called := cueNone, r.Is(r.before, "."), r.Is(r.ahead, "(")
