@@ -116,3 +116,79 @@ func TestARoleStreamGivesUpOnASilentAgent(t *testing.T) {
 		t.Errorf("after %v and %d requests, %d logins still wait", now-time.Minute, agent.requests, unanswered)
 	}
 }
+
+func TestOnlyLoginsThatComeInCrowdsWaitForOthers(t *testing.T) {
+	for _, c := range []struct {
+		crowd int
+		wait  time.Duration
+	}{{1, 0}, {3, 500 * time.Microsecond}, {1000, 2 * time.Millisecond}} {
+		var stream client.RoleStream
+		var agent silentAgent
+		stream.Connected(&agent)
+		ask := func() { stream.Ask(control.Login{User: "alice", Database: "app"}, func(*control.Role) {}) }
+		for range c.crowd {
+			ask()
+		}
+		stream.Turn(time.Minute)
+		stream.Receive([]byte("[{}]\n"))
+		ask()
+		if left := stream.Turn(time.Minute); c.wait > 0 && (left != c.wait || agent.requests != 1) {
+			t.Errorf("after a round of %d, the next waits %v, and %d have been sent", c.crowd, left, agent.requests)
+		}
+		if c.wait > 0 {
+			stream.Turn(time.Minute + c.wait)
+		}
+		if agent.requests != 2 {
+			t.Errorf("%v after a round of %d, the next has not been sent", c.wait, c.crowd)
+		}
+	}
+}
+
+func TestAKeptLookupMissesNoChange(t *testing.T) {
+	t.Parallel()
+	for _, version := range testkit.Versions {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			t.Parallel()
+			h := startSolo(t, version, 10)
+			ask, admin := openRoleStream(t, startStandIn(t, h.cfg, "p")), h.backend(t)
+			admin.run(t, "create role alice login; create role staff")
+			alice := func() *control.Role {
+				r := ask("alice", "app")
+				if r == nil {
+					t.Fatal("the stream has no answer")
+				}
+				return r
+			}
+			kept := func() error {
+				alice()
+				return admin.QueryRow(testkit.Context(t), "select from pg_stat_activity where query like 'select concat_ws(%'").Scan()
+			}
+			for _, c := range []struct {
+				change string
+				shows  func(*control.Role) bool
+			}{
+				{"alter role alice nologin", func(r *control.Role) bool { return !r.CanLogin }},
+				{"revoke connect on database app from public", func(r *control.Role) bool { return !r.CanConnect }},
+				{"grant staff to alice", func(r *control.Role) bool { return len(r.MemberOf) == 2 }},
+				{"grant connect on database app to staff", func(r *control.Role) bool { return r.CanConnect }},
+				{"alter role alice set work_mem = 1000", func(r *control.Role) bool { return len(r.Outset.Defaults) == 1 }},
+				{"alter database app connection limit 7", func(r *control.Role) bool { return r.Limits.Database == 7 }},
+				{"alter role alice valid until '2001-01-01'", func(r *control.Role) bool { return r.Expired }},
+				{"alter role alice rename to bob", func(r *control.Role) bool { return !r.Exists }},
+				{"alter role bob rename to alice", func(r *control.Role) bool { return r.Exists }},
+			} {
+				testkit.Eventually(t, "a lookup that is answered from the last", kept)
+				if admin.run(t, c.change); !c.shows(alice()) {
+					t.Errorf("the first lookup after %q does not show it", c.change)
+				}
+			}
+			admin.run(t, "do $$ begin execute format('alter role alice valid until %L', clock_timestamp() + interval '2.5 s'); end $$")
+			for expired := false; !expired; {
+				testkit.Must(t, admin.QueryRow(testkit.Context(t), "select rolvaliduntil < now() from pg_authid where rolname = 'alice'").Scan(&expired))
+				if !alice().Expired && expired {
+					t.Error("a password outlived its time")
+				}
+			}
+		})
+	}
+}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// roundSpacing is the least time between two rounds of a RoleStream. A round costs the
-	// primary a query, so in a storm many logins share one. A login that comes alone does not wait.
-	roundSpacing = 2 * time.Millisecond
+	// A round costs the primary a query, so in a storm many logins share one. The next begins no sooner than spacingPerLogin after it
+	// for each login that shared it, up to mostSpacing. A client that logs in again and again, alone, does not wait.
+	spacingPerLogin, mostSpacing = 250 * time.Microsecond, 2 * time.Millisecond
 	// roundPatience is how long a round may take before its stream is given up.
 	roundPatience = time.Second
 )
@@ -39,6 +39,7 @@ type RoleStream struct {
 	in            []byte
 	waiting, sent round
 	began         time.Duration // when the latest round did
+	spacing       time.Duration // from then to the next
 }
 
 // roleLink is a connection whose methods neither block nor call back. Closed follows Abort.
@@ -51,6 +52,7 @@ type roleLink interface {
 type round struct {
 	logins  []control.Login
 	answers map[control.Login][]func(*control.Role)
+	askers  int
 }
 
 // Connected hands the stream a connection from DialRoles, whose events go to Receive and Closed.
@@ -73,6 +75,7 @@ func (s *RoleStream) Ask(login control.Login, answer func(*control.Role)) {
 		r.logins = append(r.logins, login)
 	}
 	r.answers[login] = append(r.answers[login], answer)
+	r.askers++
 }
 
 // Turn begins a round if one is due, and returns how long the stream can do without another call.
@@ -82,10 +85,11 @@ func (s *RoleStream) Turn(now time.Duration) time.Duration {
 		s.Drop()
 	case len(s.sent.logins) > 0:
 		return roundPatience - age
-	case len(s.waiting.logins) > 0 && age < roundSpacing:
-		return roundSpacing - age
+	case len(s.waiting.logins) > 0 && age < s.spacing:
+		return s.spacing - age
 	case len(s.waiting.logins) > 0:
 		s.sent, s.waiting, s.began = s.waiting, s.sent, now
+		s.spacing = min(time.Duration(s.sent.askers-1)*spacingPerLogin, mostSpacing)
 		line, _ := json.Marshal(s.sent.logins) // strings cannot fail
 		s.link.Write(append(line, '\n'))
 	}
@@ -134,6 +138,6 @@ func (r *round) end(roles []control.Role) {
 			answer(role)
 		}
 	}
-	r.logins = r.logins[:0]
+	r.logins, r.askers = r.logins[:0], 0
 	clear(r.answers)
 }

@@ -19,11 +19,12 @@ import (
 // The server's isolation level is part of a Profile because proxies ask a backend for that only once.
 // A default that is set and reset leaves no row, so the last column hashes the
 // LSNs of the catalog's pages. Vacuum may cut those off the table, but not off the index.
+// Each "offset 0" keeps the planner from a hash join, which would hash every role for each login.
 const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit <> 0 or r.rolsuper)) is true,  r.rolsuper is true,
   (r.rolvaliduntil < now()) is true, ` + passwordLife + `, coalesce(r.rolpassword, ''),
   array(with recursive above(oid) as (
-      select r.oid union select m.roleid from pg_auth_members m join above on m.member = above.oid)
-    select rolname::text from above join pg_authid using (oid)),
+      select r.oid union select m.roleid from above, lateral (select roleid from pg_auth_members where member = above.oid offset 0) m)
+    select a.rolname::text from above, lateral (select rolname from pg_authid where oid = above.oid offset 0) a),
   d.oid is not null,
   (d.datallowconn and d.datconnlimit <> -2 and (d.datconnlimit <> 0 or r.rolsuper)
     and has_database_privilege(r.oid, d.oid, 'connect')) is true,
@@ -32,13 +33,13 @@ const rolesQuery = `select r.oid is not null, (r.rolcanlogin and (r.rolconnlimit
   ` + loginTrigger + ` is true, coalesce(d.xmin, '0'), coalesce(pg_encoding_to_char(d.encoding), '')::text,
   array(select unnest(setconfig) ` + ownDefaults + ` order by setrole <> 0, setdatabase <> 0),
   (select coalesce(sum(s.xmin::text::int8), 0)::int8 ` + ownDefaults + `),
-  coalesce(nullif(current_setting('default_transaction_isolation'), 'read committed'), ''), pg_conf_load_time(),
+  coalesce(nullif(current_setting('default_transaction_isolation'), 'read committed'), ''), pg_conf_load_time(), ` + moment + `,
   (select coalesce(hashtextextended(string_agg(encode(substr(pg_temp.raw_page(file, page), 1, 8), 'hex'), '' order by file, page), 0), 0)
    from unnest('{pg_db_role_setting, pg_db_role_setting_databaseid_rol_index}'::text[]) file,
      generate_series(0, pg_relation_size(file::regclass) / current_setting('block_size')::int - 1) page)
 from unnest($1::text[], $2::text[], $3::oid[]) with ordinality login(usename, datname, role, n)
-  left join pg_authid r on r.oid = case login.role when 0 then (select oid from pg_authid where rolname = login.usename::name) else login.role end
-  left join pg_database d on d.datname = login.datname::name
+  left join lateral (select * from pg_authid where oid = login.role or login.role = 0 and rolname = login.usename::name offset 0) r on true
+  left join lateral (select xmin, * from pg_database where datname = login.datname::name offset 0) d on true
 order by n`
 
 const (
@@ -65,6 +66,7 @@ type roleReader struct {
 	settings serverSettings
 	loaded   time.Time // when the server last read its files, before settings were read
 	lulls    lulls
+	kept     keptRoles
 }
 
 func readerOf(ctx context.Context, pooled *pgx.Conn) (*roleReader, error) {
@@ -105,6 +107,9 @@ func (s *Services) Roles(ctx context.Context, logins []control.Login) (roles []c
 		if err != nil {
 			return err
 		}
+		if roles, err = reader.kept.recall(ctx, pooled.Conn(), logins); roles != nil || err != nil {
+			return err
+		}
 		defer func(edits int64) {
 			if reader.edits != edits && slices.ContainsFunc(logins, func(l control.Login) bool { return l.RoleOID != 0 }) {
 				s.noteChange(&reader.lulls)
@@ -128,13 +133,14 @@ func (reader *roleReader) readRoles(ctx context.Context, conn *pgx.Conn, logins 
 		users[i], databases[i], oids[i] = login.User, login.Database, login.RoleOID
 	}
 	var loaded time.Time
+	var moment string
 	rows, _ := conn.Query(ctx, reader.query, users, databases, oids) // the rows carry the error
 	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (r found, err error) {
 		o := &r.Outset
 		o.Edits.Before = reader.edits
 		err = row.Scan(&r.Exists, &r.CanLogin, &r.Superuser, &r.Expired, &r.life, &r.Password, &r.MemberOf, &r.DatabaseExists, &r.CanConnect, &r.Limits.Role, &r.Limits.Database,
 			&o.RoleOID, &o.DatabaseOID, &o.Renamed, &o.LoginTrigger, &o.Version, &r.encoding, &r.assignments, &o.Rows,
-			&r.isolation, &loaded, &o.Edits.After)
+			&r.isolation, &loaded, &moment, &o.Edits.After)
 		return r, err
 	})
 	if err != nil {
@@ -148,8 +154,10 @@ func (reader *roleReader) readRoles(ctx context.Context, conn *pgx.Conn, logins 
 		reader.settings, reader.loaded = settings, loaded
 	}
 	roles := make([]control.Role, len(all))
+	reader.kept.begin(moment)
 	for i := range all {
 		roles[i] = reader.settings.complete(&all[i])
+		reader.kept.keep(logins[i], roles[i], all[i].life)
 	}
 	return roles, nil
 }

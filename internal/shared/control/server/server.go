@@ -230,8 +230,8 @@ func inTerm[Request, Reply any](s *Server, answer func(*term, context.Context, R
 
 func (t *term) lease() time.Duration { return max(0, t.host.Lease(t.epoch)) }
 
-func (t *term) lookUpRoles(ctx context.Context, logins []control.Login) ([]control.Role, error) {
-	found, _, err := t.roles.Ask(ctx, logins)
+func (t *term) lookUpRoles(_ context.Context, logins []control.Login) ([]control.Role, error) {
+	found, err := t.roles.Await(logins) // the query has a time limit, and ends with the term
 	roles := make([]control.Role, len(logins))
 	for i, login := range logins {
 		roles[i] = found[login]
