@@ -30,6 +30,10 @@ func (b *bench) orms() []comparison {
 		return append(found[:1], row...), nil
 	}
 	steady := func(ctx context.Context, t *target) ([]float64, error) {
+		// Backends must first meet each tenant's tables, the successor's too.
+		if _, _, err := b.playORM(ctx, t, 0); err != nil {
+			return nil, err
+		}
 		r, row, err := b.playORM(ctx, t, ormRate)
 		if err != nil {
 			return nil, err
