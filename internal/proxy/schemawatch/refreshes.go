@@ -107,6 +107,9 @@ func (r *Refreshes) Cover(q *effects.Footprint, earliest Refresh) bool {
 	if r.CoverAll(earliest) || !q.HasNames() {
 		return true
 	}
+	if !r.Ended(earliest) {
+		return false
+	}
 	seen := q.Looked()
 	if Refresh(seen.AsOf) != r.ended {
 		*seen = effects.Looked{AsOf: uint64(r.ended), Earliest: uint64(r.ended)}
@@ -115,7 +118,7 @@ func (r *Refreshes) Cover(q *effects.Footprint, earliest Refresh) bool {
 		}
 	}
 	since := min(earliest, r.quietSince)
-	return r.Ended(earliest) && (Refresh(seen.Earliest) >= since || len(r.byPlace) > 0 && r.coverPlaces(q.Objects(), since))
+	return Refresh(seen.Earliest) >= since || len(r.byPlace) > 0 && r.coverPlaces(q.Objects(), since)
 }
 
 func (r *Refreshes) coverPlaces(objects effects.Changes, since Refresh) bool {
@@ -132,8 +135,8 @@ func (r *Refreshes) Needed(q *effects.Footprint, earliest Refresh) Refresh {
 		return 0
 	case r.begun > r.ended && r.begun >= earliest:
 		return r.begun
-	case r.quietSince < r.ended && r.Cover(q, r.ended):
-		return r.Request(effects.Changes{}) // most likely nothing has changed since
+	case r.all > 0 && r.all == r.ended, r.quietSince < r.ended && r.Cover(q, r.ended):
+		return r.Request(effects.Changes{}) // most likely it vouches for all again, or nothing has changed since
 	}
 	return r.request(effects.Changes{}, q.Objects())
 }

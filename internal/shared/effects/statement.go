@@ -363,6 +363,8 @@ func (w *walker) definition(tree *pg.Node) {
 		w.visit(n.AlterDomainStmt.Def.GetConstraint().GetRawExpr())
 	}
 	switch {
+	case w.onUnknownRelations(tree):
+		w.Flags |= Defines
 	case !w.onTemporaryFunctions(tree):
 		w.Flags |= changesSchema
 	case w.top == nil:

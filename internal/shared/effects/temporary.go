@@ -22,6 +22,24 @@ func (w *walker) onTemporaryFunctions(tree *pg.Node) bool {
 	return inTemporarySchema(tree.GetCreateFunctionStmt().GetFuncname())
 }
 
+// onUnknownRelations reports whether DDL only drops or indexes relations whose names the catalog lacks. Those are temporary,
+// or the transaction's own, or do not exist. So no other session's statements rest on them.
+func (w *walker) onUnknownRelations(tree *pg.Node) bool {
+	unknown := func(schema, name string) bool {
+		_, exact := w.exact(name)
+		w.lack(schema, name)
+		return exact && len(w.findAnywhere(name).relations) == 0
+	}
+	if n := tree.GetIndexStmt(); n != nil {
+		return !n.Concurrent && unknown(n.Relation.GetSchemaname(), w.src.resolve(n.Relation.GetRelname()))
+	}
+	drop := tree.GetDropStmt()
+	if kind := drop.GetRemoveType(); kind != pg.ObjectType_OBJECT_TABLE && kind != pg.ObjectType_OBJECT_VIEW && kind != pg.ObjectType_OBJECT_SEQUENCE {
+		return false
+	}
+	return drop.Behavior != pg.DropBehavior_DROP_CASCADE && !slices.ContainsFunc(drop.Objects, func(object *pg.Node) bool { return !unknown(w.qualified(object.GetList().GetItems())) })
+}
+
 // temporaryFunction analyses such DDL as a statement of its own.
 func (w *walker) temporaryFunction(tree *pg.Node) {
 	w.Flags |= writes | Holds

@@ -34,6 +34,9 @@ begin
       select coalesce(string_agg(distinct oidsend(objid) || decode('00', 'hex'), ''), '') into changed from pg_event_trigger_dropped_objects()
       where not is_temporary and (original or normal or object_type ~ 'table|view') and object_type !~ 'index|toast'
         and classid::regclass in ('pg_class', 'pg_proc', 'pg_type');
+    elsif tg_tag = 'ALTER TABLE' and not exists (select from pg_locks where pid = pg_backend_pid() and locktype = 'relation'
+      and mode in ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')) then
+      changed := ''; -- what lets writes go on, such as VALIDATE CONSTRAINT, cannot change what they do
     else
       with recursive objects as (
         select case when classid::regclass in ('pg_trigger', 'pg_policy', 'pg_rewrite', 'pg_constraint') then 'pg_class' else classid::regclass end as catalog,

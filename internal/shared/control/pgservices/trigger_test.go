@@ -107,6 +107,8 @@ func TestTheTriggerTellsTheAgentWhatDirectDDLChanges(t *testing.T) {
 			{"select pg_advisory_xact_lock_shared(x'68664400'::int, 0); alter table t add m int", "all"},
 			{"set local exit_on_error = on; alter table t add m int", "t"},
 			{"drop table t", "by OID"},
+			{"alter table t validate constraint positive; alter table t set (fillfactor = 50), alter n set statistics 10", ""},
+			{"alter table t validate constraint positive, enable row level security", "t"},
 			{"alter schema clerk rename to other", "all"},
 			{"create cast (e as int) with inout", "all"},
 			{"reset role; set session_replication_role = replica; create operator class c for type int using btree as operator 1 <", "all"},

@@ -41,6 +41,7 @@ type surveys struct {
 	mu       sync.Mutex
 	logged   control.LSN
 	loaded   int64
+	loadedAt time.Time
 	nextPoll time.Time
 }
 
@@ -48,10 +49,20 @@ type surveys struct {
 func (s *surveys) noteSample(p *control.Positions) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if p.Reloaded != s.loaded {
+		s.loadedAt = time.Now()
+	}
 	if p.Inserted != s.logged || p.Reloaded != s.loaded {
 		s.logged, s.loaded = p.Inserted, p.Reloaded
 		wait.Nudge(s.due)
 	}
+}
+
+// reloadedSince reports whether a backend may have loaded the configuration since then. They do not all do so at once.
+func (s *surveys) reloadedSince(then time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return then.Before(s.loadedAt.Add(time.Second))
 }
 
 // reservePoll returns the wait for a turn, and keeps the next one that long after it.

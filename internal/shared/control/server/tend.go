@@ -65,7 +65,7 @@ func (w *watch) tend(p *schedule) error {
 	w.work.Lock()
 	defer w.work.Unlock()
 	began := time.Now()
-	err := w.poll()
+	err := w.pollUnlessTraced()
 	rest := min(pollDuty*time.Since(began), longestRest)
 	p.polled, p.pollCost = time.Now().Add(max(pollInterval, rest)), min(rest, longestRest/20)
 	if err == nil {

@@ -28,6 +28,8 @@ type tracing struct {
 	takes  int
 	steady bool // the last was whole
 	traced bool // the store has all that has been taken, and all before that
+
+	otherAt time.Time // when more than relations and types was last read by it
 }
 
 func (w *watch) takeTrail() trail.Changes {
@@ -37,7 +39,8 @@ func (w *watch) takeTrail() trail.Changes {
 	if err != nil {
 		w.term.log.Debug("cannot follow the log for schema changes", "database", w.database, "error", err)
 	}
-	w.tracing = tracing{takes: w.tracing.takes + 1, steady: whole, traced: whole && w.tracing.traced}
+	w.tracing.takes++
+	w.tracing.steady, w.tracing.traced = whole, whole && w.tracing.traced
 	return changes
 }
 
@@ -69,12 +72,16 @@ func (w *watch) catchUp(polled bool) (bool, error) {
 	}
 	changes := w.takeTrail()
 	if !w.tracing.traced {
+		w.noteInvalidated()
 		return false, nil
 	}
 	if !changes.Empty() {
 		w.invalidations++
 	}
-	if changes.Other = changes.Other || polled; !changes.Empty() {
+	if changes.Other = changes.Other || polled || w.surveys.reloadedSince(w.tracing.otherAt); changes.Other {
+		w.tracing.otherAt = time.Now()
+	}
+	if !changes.Empty() {
 		ctx, cancel := context.WithTimeout(w.term.ctx, control.SlowQueryTimeout)
 		defer cancel()
 		store := w.store.Load()
@@ -92,18 +99,29 @@ func (w *watch) catchUp(polled bool) (bool, error) {
 	return true, nil
 }
 
-// followTrail follows a poll. It reads what that has found, and keeps a large catalog on the trail. A small one can afford a pass whenever it needs one.
+// pollUnlessTraced spares a large catalog the poll, which scans its types and keeps looks waiting.
+func (w *watch) pollUnlessTraced() error {
+	if w.tracing.traced && !isBrief(w.store.Load()) {
+		return nil
+	}
+	return w.poll()
+}
+
+// followTrail follows that. It reads what that has found, and keeps a large catalog on the trail. A small one can afford a pass whenever it needs one.
 func (w *watch) followTrail() error {
-	store := w.store.Load()
 	switch {
-	case w.trail == nil, !w.invalidated && store.Len() <= smallCatalog:
+	case w.trail == nil, !w.invalidated && isBrief(w.store.Load()):
 	case w.tracing.traced:
 		_, err := w.catchUp(w.invalidated)
 		return err
 	case !w.tracing.steady:
 		w.takeTrail()
 	case time.Since(w.passedAt) > quickDuty*w.passTook:
-		return w.readAndTrace(store)
+		passed := w.beginTracing()
+		if err := w.pass(effects.Changes{All: true}); err != nil {
+			return err
+		}
+		passed()
 	}
 	return nil
 }

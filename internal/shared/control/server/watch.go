@@ -203,10 +203,8 @@ func (w *watch) lookNow(asked []control.Look) (reply control.Looked, err error) 
 	}
 	w.work.Lock()
 	defer w.work.Unlock()
-	if !all {
-		if done, err := w.catchUp(false); done || err != nil {
-			return control.Looked{All: true, Invalidations: w.invalidations}, err
-		}
+	if done, err := w.catchUp(false); done || err != nil {
+		return control.Looked{All: true, Invalidations: w.invalidations}, err
 	}
 	store := w.store.Load()
 	if small := store.Whole() && store.Len() <= smallCatalog; !all && (named && w.migrating() || !small && w.migratedLately()) {
