@@ -93,6 +93,8 @@ type Report struct {
 	Badge Badge            `json:",omitempty"`
 	// Backends are those on the agent's own node. Nil means no change.
 	Backends *[]Backend `json:",omitempty"`
+	// Databases comes with those to a standby's agent. It lists the ones in which the proxy has a backend on any node.
+	Databases *[]string `json:",omitempty"`
 
 	// The rest goes only to the keeper.
 

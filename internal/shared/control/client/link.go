@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"holdfast/internal/shared/control"
@@ -148,11 +149,15 @@ func (l *link) nextReport() control.Report {
 	}
 	r.Clock, r.Cancelled, r.Badge = time.Since(c.origin), l.cancelled, c.cfg.Badge
 	if l.lacksBackends() {
-		local := []control.Backend{}
+		local, databases := []control.Backend{}, []string{}
 		for _, b := range c.share.usage.Backends {
 			if b.Node == l.node {
 				local = append(local, b)
 			}
+			databases = append(databases, b.Database)
+		}
+		if !l.toKeeper() {
+			r.Databases = new(slices.Compact(slices.Sorted(slices.Values(databases))))
 		}
 		r.Backends, l.backendsVersion = &local, c.share.backendsVersion+1
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"holdfast/internal/shared/effects"
 )
@@ -30,6 +31,8 @@ const othersConnections = 20
 // watchers is the lasting connections to applications' databases. A backend hears of every change to
 // its catalog while it is idle, so to keep one costs nothing, and its next poll answers for all that time.
 type watchers struct {
+	logins *semaphore.Weighted // a failover asks for all at once, and needs the server's time itself
+
 	mu   sync.Mutex
 	all  map[watched]*watcher
 	room int // for that many
@@ -107,7 +110,11 @@ func (s *Services) onWatcher(ctx context.Context, key watched, f func(*pgx.Conn)
 			return err
 		}
 	}
-	if w.conn, err = s.connect(ctx, key.database); err != nil {
+	if err = s.watchers.logins.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	w.conn, err = s.connect(ctx, key.database)
+	if s.watchers.logins.Release(1); err != nil {
 		return err
 	}
 	if w.name = ""; onStandby(w.conn) {

@@ -100,7 +100,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		borrowing: semaphore.NewWeighted(1),
 		unlogged:  unloggedKeeper{turn: semaphore.NewWeighted(1)},
 		visits:    make(chan struct{}, visitConnections),
-		watchers:  watchers{all: map[watched]*watcher{}, room: watchConnections},
+		watchers:  watchers{logins: semaphore.NewWeighted(visitConnections), all: map[watched]*watcher{}, room: watchConnections},
 	}
 	s.places.connect, s.places.databases = s.connectBesideLimit, map[string]*placesIn{}
 	s.endings.Run = s.listEndings

@@ -14,7 +14,7 @@ import (
 	"holdfast/internal/shared/wait"
 )
 
-// A standby's agent keeps the catalogs of the databases in which proxies have backends there. Its connection hears of
+// A standby's agent keeps the catalogs of the databases in which proxies have backends. Its connection hears of
 // every change, through a promotion too. So a new primary needs one poll to vouch for a whole catalog. See journal/failover-path.md.
 
 const (

@@ -46,10 +46,15 @@ type DirectDDL struct {
 // triggerInterval is how long a new database can be without the trigger, unless its template has it or a proxy uses it.
 const triggerInterval = time.Second
 
+// Among more than that many databases, a promoted server rests after its first visit to each, for that many times as long.
+const fewDatabases, promotedRest = 10, 4
+
 // tendTriggers runs for as long as the term lasts.
 func (c *catalogs) tendTriggers(db Triggered) {
 	t := c.term
-	if state, _ := t.host.State(); state.Follows != 0 && wait.Sleep(t.ctx, triggerInterval) != nil {
+	state, _ := t.host.State()
+	promoted := state.Follows != 0
+	if promoted && wait.Sleep(t.ctx, triggerInterval) != nil {
 		return // a promoted server has them already, and is busy
 	}
 	c.tending.Store(true)
@@ -70,12 +75,17 @@ func (c *catalogs) tendTriggers(db Triggered) {
 			if rounds[d]++; n > quickTries && n%laterEvery != 0 {
 				continue
 			}
+			began := time.Now()
 			if err := c.tendTrigger(d.Name); err == nil {
 				rounds[d] = tended
 			} else if n == quickTries {
 				t.log.Warn("cannot install the event trigger that announces direct DDL", "database", d.Name, "error", err)
 			}
+			if promoted && len(databases) > fewDatabases && wait.Sleep(t.ctx, promotedRest*time.Since(began)) != nil {
+				return
+			}
 		}
+		promoted = false
 	}
 }
 

@@ -69,7 +69,8 @@ type member struct {
 	last                 control.Report
 	heard                time.Time // when that came, if on this link
 	backends             []control.Backend
-	replaced             bool // its successor is telling every agent that it is dead
+	databases            []string // see Report.Databases
+	replaced             bool     // its successor is telling every agent that it is dead
 
 	joined    bool // with the keeper
 	grant     budget.Grant
@@ -357,7 +358,7 @@ func (f *fleet) hear(m *member, conn net.Conn, r control.Report) {
 		f.habit = r.Habit
 	}
 	if r.Backends != nil {
-		m.backends = *r.Backends
+		m.backends, m.databases = *r.Backends, *cmp.Or(r.Databases, new([]string))
 	}
 	if time.Since(m.updated) >= control.Heartbeat/2 {
 		wait.Nudge(m.wake)

@@ -53,7 +53,7 @@ func (s *Server) awaitTerm(ctx context.Context) *term {
 	return s.term.Load()
 }
 
-// databases returns those in which proxies have backends on this node.
+// databases returns those in which proxies have backends. One of an earlier release tells only of this node's.
 func (f *fleet) databases() map[string]bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -61,6 +61,9 @@ func (f *fleet) databases() map[string]bool {
 	for _, m := range f.members {
 		for _, b := range m.backends {
 			names[b.Database] = true
+		}
+		for _, database := range m.databases {
+			names[database] = true
 		}
 	}
 	return names

@@ -327,8 +327,9 @@ func (w *watch) run() {
 	whole := w.adopt()
 	if whole {
 		w.noteWhole()
+	} else {
+		_ = w.tendTrigger(w.database) // tendTriggers reports a failure, and tries again
 	}
-	_ = w.tendTrigger(w.database) // tendTriggers reports a failure, and tries again
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; {
 		var err error
 		if pause = 0; whole {
