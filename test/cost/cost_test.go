@@ -97,6 +97,14 @@ func TestWhatATransactionCosts(t *testing.T) {
 
 // measure has the sessions take turns. It also returns what the servers ran for a typical transaction.
 func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
+	for i := range k.databases {
+		name := fmt.Sprint("shop", i)
+		pgtest.Exec(t, r.DSN(0), "create database "+name)
+		owner, err := pgtest.Dial(r.DSN(0), map[string]string{"database": name})
+		testkit.Must(t, err)
+		t.Cleanup(owner.Close)
+		owner.Exec(t, "create table stock (id int primary key, amount int); insert into stock select generate_series(1, 1000), 0; grant all on stock to clerk")
+	}
 	var clients []*pgtest.Client
 	for range sessions {
 		client, err := pgtest.Dial(pgtest.As(t, r.DSN(0), "clerk"), k.startup)

@@ -27,8 +27,9 @@ var most = map[string]counts{
 	"domain's default":         {added: 2, packets: 2, rounds: 1},
 	"block with types":         {added: 4, packets: 3, rounds: 2},
 
-	"read beside a migration":  {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"write beside a migration": {added: 2, packets: 2, rounds: 1},
+	"read beside a migration":     {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"write beside a migration":    {added: 2, packets: 2, rounds: 1},
+	"write in the tenth database": {added: 2, packets: 2, rounds: 1},
 }
 
 const schema = `
@@ -80,6 +81,7 @@ type kind struct {
 	reset      string   // a Query that a pool sends first
 	requests   []string // for each statement, if it is not prepared once
 	beside     string   // DDL that has been announced meanwhile, and may commit at any moment
+	databases  int      // that are in use beside app; it runs in the last
 }
 
 const migration = "alter table neighbour.invoices add column due date"
@@ -135,5 +137,8 @@ var kinds = []kind{
 	}},
 	{name: "write beside a migration", beside: migration, startup: map[string]string{"search_path": "tenant, public"}, statements: []string{
 		"update invoices set total = total + 1 where id = $1",
+	}},
+	{name: "write in the tenth database", databases: 9, startup: map[string]string{"database": "shop8"}, statements: []string{
+		"update stock set amount = amount + 1 where id = $1",
 	}},
 }
