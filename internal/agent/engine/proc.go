@@ -68,12 +68,20 @@ func exiting(pid int) bool {
 
 // Child returns a process's oldest child that has such a command line, or zero.
 func Child(parent int, title *regexp.Regexp) int {
-	children, _ := os.ReadFile("/proc/" + strconv.Itoa(parent) + "/task/" + strconv.Itoa(parent) + "/children")
-	for child := range strings.FieldsSeq(string(children)) {
-		if line, _ := os.ReadFile("/proc/" + child + "/cmdline"); title.Match(line) {
-			pid, _ := strconv.Atoi(child) // digits
+	for _, pid := range Children(parent) {
+		if line, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline"); title.Match(line) {
 			return pid
 		}
 	}
 	return 0
+}
+
+// Children lists none if they cannot be told.
+func Children(parent int) (pids []int) {
+	children, _ := os.ReadFile("/proc/" + strconv.Itoa(parent) + "/task/" + strconv.Itoa(parent) + "/children")
+	for child := range strings.FieldsSeq(string(children)) {
+		pid, _ := strconv.Atoi(child) // digits
+		pids = append(pids, pid)
+	}
+	return pids
 }

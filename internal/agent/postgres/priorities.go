@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"holdfast/internal/agent/engine"
@@ -31,14 +32,23 @@ type priorities struct {
 	warned   bool
 }
 
+// hasAll reports whether every process has its class.
+func (p *priorities) hasAll(postmaster int) bool {
+	children := engine.Children(postmaster)
+	return len(children) > 0 && p.done[postmaster] && !slices.ContainsFunc(children, func(pid int) bool { return !p.done[pid] })
+}
+
 // tendPriorities gives each new process its class.
 func (s *Server) tendPriorities(ctx context.Context, instance string) {
 	p, postmaster := &s.priorities, s.Process.PID()
 	if postmaster == 0 || time.Since(p.at) < prioritiesInterval {
 		return
 	}
+	if p.at = time.Now(); p.instance == instance && p.hasAll(postmaster) {
+		return
+	}
 	var classes map[int]priority.Class
-	if p.at = time.Now(); s.status.Row(ctx, urgencyQuery, &classes) != nil { // the next Status fails too
+	if s.status.Row(ctx, urgencyQuery, &classes) != nil { // the next Status fails too
 		return
 	}
 	var trouble error

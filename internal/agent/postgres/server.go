@@ -47,8 +47,9 @@ type Server struct {
 	copies      copyKeeper    // likewise
 	unshared    sharingWatch  // likewise
 	priorities  priorities    // likewise
-	unpausedAt  time.Time     // likewise: when replay was last seen not to be paused
-	restoring   atomic.Bool   // see restoreDatabase
+	rest        rest
+	unpausedAt  time.Time   // likewise: when replay was last seen not to be paused
+	restoring   atomic.Bool // see restoreDatabase
 
 	spares      chan *pgx.Conn // see Rehearse
 	spareSender atomic.Pointer[pgconn.PgConn]

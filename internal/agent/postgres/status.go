@@ -105,13 +105,16 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 	}
 	s.tendPriorities(ctx, instance)
 	s.hastenRetransmits()
-	s.slots.TendStandbys(ctx, instance)
+	due := s.rest.due(restingState{instance, status.Flushed, status.Replayed, status.Streaming, len(status.Senders), loaded.UnixNano(), databases})
+	s.slots.TendStandbys(ctx, instance, due)
 	s.tendSubscriptions(instance, subscribed, standby)
 	if !pgnode.Exists(s.unfinishedPath()) {
 		status.Unwritten = s.tendStamps()
 		s.unwritten.Store(int64(status.Unwritten))
 		s.tendCopies(databases, standby)
-		s.tendUnshared(instance, standby)
+		if due {
+			s.tendUnshared(instance, standby)
+		}
 		s.archive.Tend(&status, instance, standby, archiving)
 		s.Sharing.Tend(&status, instance, standby, loaded)
 		s.slots.TendFailover(&status, instance, standby)

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"holdfast/internal/shared/httplimit"
+	"holdfast/internal/shared/rawio"
 )
 
 // etcd takes any number of connections that have shown no certificate, with the agent's descriptors.
@@ -39,7 +40,7 @@ func newGate(ctx context.Context, addr string, info transport.TLSInfo) (*gate, e
 		return nil, err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
-	return &gate{listener, server, client, httplimit.Newest(maxStrangers, http.StateNew)}, err
+	return &gate{rawio.Listener(listener), server, client, httplimit.Newest(maxStrangers, http.StateNew)}, err
 }
 
 // serve returns once the gate is closed, and ends its connections.

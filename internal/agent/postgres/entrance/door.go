@@ -15,7 +15,7 @@ func (e *Keeper) Authority() (*control.Authority, error) {
 	if _, other := e.Opts.Settings["ssl_ca_file"]; other || !e.HasTLS() {
 		return nil, errors.New("agent.settings has changed ssl or ssl_ca_file, so the server cannot know its agent's certificates")
 	}
-	return control.NewAuthority(e.Opts.AgentPassword)
+	return e.authority()
 }
 
 // certificates is the server's own, and then those of the authority and the proxies. One file serves for both settings.

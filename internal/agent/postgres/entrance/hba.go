@@ -56,6 +56,7 @@ func RulesWith(own []string, listen string) login.Rules {
 // Keeper is the state of the server's pg_hba.conf, and of the certificates that it trusts.
 type Keeper struct {
 	*pgnode.Node
+	authority func() (*control.Authority, error)
 
 	mu    sync.Mutex
 	hosts []string // see hostRule
@@ -72,7 +73,7 @@ type Keeper struct {
 
 // New notes what an earlier agent has left.
 func New(node *pgnode.Node) *Keeper {
-	e := &Keeper{Node: node}
+	e := &Keeper{Node: node, authority: sync.OnceValues(func() (*control.Authority, error) { return control.NewAuthority(node.Opts.AgentPassword) })}
 	rules, _ := os.ReadFile(e.ServerPath("pg_hba.conf")) // a new agent has neither
 	conf, _ := os.ReadFile(e.ServerPath("postgresql.conf"))
 	e.written, e.unswept = string(rules), true

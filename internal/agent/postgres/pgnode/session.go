@@ -16,6 +16,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/shared/control/pgservices"
+	"holdfast/internal/shared/rawio"
 	"holdfast/internal/shared/wait"
 )
 
@@ -123,7 +124,7 @@ func Connect(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
 		if connected.Load() {
 			return nil, errors.ErrUnsupported
 		}
-		return dial(ctx, network, addr)
+		return rawio.Conn(dial(ctx, network, addr))
 	}
 	defer connected.Store(true)
 	return pgx.ConnectConfig(ctx, config)

@@ -61,17 +61,21 @@ type standbySlots struct {
 	checkedAt  time.Time
 	checkedFor []string // the server's instance, and the members
 	changing   atomic.Bool
+	due        bool // the slots have yet to be listed
 }
 
 // TendStandbys makes its changes beside Status, since they wait for the disk.
-func (k *Keeper) TendStandbys(ctx context.Context, instance string) {
+func (k *Keeper) TendStandbys(ctx context.Context, instance string, due bool) {
 	own, members := &k.standbys, k.Opts.Members()
 	subject := append([]string{instance}, members...)
-	if len(members) == 0 || own.changing.Load() || time.Since(own.checkedAt) < pgnode.CheckInterval && slices.Equal(subject, own.checkedFor) {
+	if own.due = own.due || due; len(members) == 0 || own.changing.Load() || time.Since(own.checkedAt) < pgnode.CheckInterval && slices.Equal(subject, own.checkedFor) {
 		return
 	}
-	own.checkedAt, own.checkedFor = time.Now(), subject
-	k.endNamesakes(ctx, members)
+	own.checkedAt = time.Now()
+	if k.endNamesakes(ctx, members); !own.due && slices.Equal(subject, own.checkedFor) {
+		return
+	}
+	own.due, own.checkedFor = false, subject
 	var all, idle, used, behind, wanted, names, slots []string
 	for _, member := range members {
 		if member != k.Opts.Name {

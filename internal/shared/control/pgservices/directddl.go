@@ -28,8 +28,10 @@ const (
 	schemaMark     = "\x00\x00\x00\x01" // in place of an OID. An older agent takes the schema for one more name
 )
 
+// The trigger's transaction has an xid, so the locks are not read while nobody has one.
 var ddlLocksQuery = fmt.Sprintf(`select (select datname::text from pg_database where oid = database), array_agg(classid::int8 - %[1]d), array_agg(objid)
 from pg_locks where locktype = 'advisory' and objsubid = 2 and granted and classid::int8 - %[1]d between 0 and %[2]d + 1
+  and (select age(pg_snapshot_xmin(pg_current_snapshot())::xid) > 0)
 group by database, virtualtransaction`, ddlLockClass, mostWords)
 
 // The trigger finds the secret in a file, which only a superuser can read. Backups and pg_rewind leave its directory out.

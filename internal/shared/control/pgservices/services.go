@@ -120,10 +120,7 @@ func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int3
 	cfg.HealthCheckPeriod, cfg.MaxConnIdleTime, cfg.MaxConnLifetime = time.Second, time.Minute, forever
 	cfg.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
 		amend(c)
-		dial := c.DialFunc
-		c.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			return rawio.Conn(dial(ctx, network, addr))
-		}
+		dialRaw(c)
 		return nil
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), cfg)
@@ -131,6 +128,13 @@ func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int3
 		panic(err) // only a size below 1 fails
 	}
 	return pool
+}
+
+func dialRaw(c *pgx.ConnConfig) {
+	dial := c.DialFunc
+	c.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		return rawio.Conn(dial(ctx, network, addr))
+	}
 }
 
 // Refresh finds the connections that a restart of the server has ended, so that they are replaced ahead of need.

@@ -17,6 +17,7 @@ func (s *Services) loginTo(database string) *pgx.ConnConfig {
 	cfg := s.admin.Copy()
 	cfg.Database = database
 	s.amend(cfg)
+	dialRaw(cfg)
 	return cfg
 }
 
