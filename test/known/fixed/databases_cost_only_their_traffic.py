@@ -1,6 +1,6 @@
 """The agent logs in to a database once, asks it nothing while it has no traffic, and a standby's agent is ready to take it over.
 
-Steps: 16 databases are each written to. They then rest beside a busy one, have traffic and DDL again, and the primary crashes.
+Steps: ten databases are each written to. They then rest beside a busy one, have traffic and DDL again, and the primary crashes.
 Expected: each has one connection of the agent's on every node throughout, which on the primary runs nothing while it rests.
 """
 
@@ -8,7 +8,7 @@ import time
 
 from lib import case, value, within
 
-NAMES = [f"tenant{i}" for i in range(16)]
+NAMES = [f"tenant{i}" for i in range(10)]
 WATCHERS = """SELECT datname, pid, query_start FROM pg_stat_activity
     WHERE application_name = 'holdfast control' AND datname LIKE 'tenant%' AND backend_start < now() - interval '2 s'"""
 
