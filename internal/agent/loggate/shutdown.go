@@ -80,6 +80,18 @@ func StuckExits(dataDir string) (checkpointer int) {
 	return checkpointer
 }
 
+// LogicalSenders lists those of a server that is shutting down. It would wait until their consumers confirm all of the log, which some never do.
+func LogicalSenders(dataDir string) []int {
+	return slices.DeleteFunc(childrenAtShutdown(dataDir), func(pid int) bool {
+		if !bytes.Contains(titleOf(pid), []byte("walsender")) {
+			return true
+		}
+		symbols, err := findSymbols(pid)
+		p := process{pid, symbols}
+		return err != nil || !p.has(isSender, 1) || !p.has(myDatabase, 4)
+	})
+}
+
 // childrenAtShutdown is nil unless the postmaster has been told to stop.
 func childrenAtShutdown(dataDir string) (pids []int) {
 	const statusLine = 7

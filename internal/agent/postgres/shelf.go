@@ -83,7 +83,7 @@ func (s *Server) Shelve(ctx context.Context) error {
 	return s.sealShelves(text)
 }
 
-// shutDownCleanly does not wait for standbys that may have gone, once nobody could be told of a commit.
+// shutDownCleanly does not wait for consumers of changes, which go on from their slots. Nor does it for standbys that may have gone, once nobody could be told of a commit.
 func (s *Server) shutDownCleanly(ctx context.Context) error {
 	var watch sync.WaitGroup
 	defer watch.Wait()
@@ -91,6 +91,9 @@ func (s *Server) shutDownCleanly(ctx context.Context) error {
 	defer cancel()
 	watch.Go(func() {
 		for wait.Sleep(watching, reloadMargin) == nil {
+			for _, sender := range loggate.LogicalSenders(s.Opts.DataDir) {
+				_ = syscall.Kill(sender, syscall.SIGTERM) // it may have ended
+			}
 			if checkpointer := loggate.StuckExits(s.Opts.DataDir); checkpointer != 0 && s.writeRole(role{quorum: &cluster.Quorum{}}) == nil {
 				_ = syscall.Kill(checkpointer, syscall.SIGHUP) // the postmaster passes none on by now; it may have ended
 			}

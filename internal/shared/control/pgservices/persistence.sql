@@ -47,6 +47,10 @@ begin
     perform pg_catalog.set_config('search_path', own_path, true);
   end loop;
   update pg_index i set indpred = was.indpred, indisvalid = false, indisready = was.indisready from unnest(invalid) was where i.indexrelid = was.indexrelid;
+  -- A rewritten sequence still takes its next 32 values to be in the log already.
+  for one in select oid from pg_class where logged and oid = any (relations) and relkind = 'S' loop
+    execute format('select setval(tableoid, last_value, is_called) from %s', one);
+  end loop;
   foreach one in array others loop
     execute format('alter sequence %s set logged', one);
   end loop;
