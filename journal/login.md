@@ -85,7 +85,7 @@ from 117-124 µs to 164-226 µs, and ours in the same runs was 198-268 µs. The 
 | Cache the role for a time, or until the catalog's generation changes | The generation is polled, so a role altered directly on the server would get in for a while |
 | Cache it while the WAL stands still | Safe, and never true on a server that has a storm of logins |
 | Begin with a cached verifier, and confirm it before AuthenticationOk | The salt has been sent by then, so the first login after a new password would be wrongly refused |
-| **Share a lookup among logins that arrived before it began** | Chosen. Rounds are at least 2 ms apart, and a login that comes alone does not wait |
+| **Share a lookup among logins that arrived before it began** | Chosen. Rounds are at least 2 ms apart, and a login that comes alone does not wait. [A later entry](login-cost.md) changes the spacing |
 
 With rounds 5 ms apart, 64 clients made 5,048 logins a second (4,424-5,197) against 5,129: the wait cost what the batching saved.
 Below about 500 logins a second nothing is shared.
