@@ -112,8 +112,8 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 		t.Cleanup(client.Close)
 		clients = append(clients, client)
 	}
+	migrator := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 	if k.beside != "" {
-		migrator := pgtest.Connect(t, r.PrimaryNode(t).DSN)
 		migrator.Exec(t, "begin;"+k.beside)
 		defer migrator.Exec(t, "rollback")
 	}
@@ -123,6 +123,9 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 	for n := range warming + measured {
 		if n == warming {
 			before, _ = r.totals(t), r.tap.Requests()
+		}
+		if k.after != "" {
+			migrator.Exec(t, k.after)
 		}
 		k.run(t, clients[n%sessions], n+1, n < sessions)
 		if n < warming {

@@ -27,9 +27,11 @@ var most = map[string]counts{
 	"domain's default":         {added: 2, packets: 2, rounds: 1},
 	"block with types":         {added: 4, packets: 3, rounds: 2},
 
-	"read beside a migration":     {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"write beside a migration":    {added: 2, packets: 2, rounds: 1},
-	"write in the tenth database": {added: 2, packets: 2, rounds: 1},
+	"read beside a validation":      {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"write after a temporary table": {added: 2, packets: 2, calls: 1, rounds: 1},
+	"read beside a migration":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
+	"write beside a migration":      {added: 2, packets: 2, rounds: 1},
+	"write in the tenth database":   {added: 2, packets: 2, rounds: 1},
 }
 
 const schema = `
@@ -81,6 +83,7 @@ type kind struct {
 	reset      string   // a Query that a pool sends first
 	requests   []string // for each statement, if it is not prepared once
 	beside     string   // DDL that has been announced meanwhile, and may commit at any moment
+	after      string   // what another session has committed just before each
 	databases  int      // that are in use beside app; it runs in the last
 }
 
@@ -132,6 +135,10 @@ var kinds = []kind{
 	{name: "row variable", statements: []string{"select reopen($1)"}},
 	{name: "domain's default", statements: []string{"insert into tickets (id) values (0 - $1)"}},
 	{name: "block with types", statements: []string{"begin", "select mood from tickets where id = $1", "update tickets set mood = 'cross', amount = 1 where id = $1", "commit"}},
+	{name: "read beside a validation", beside: "alter table orders validate constraint orders_customer_fkey", statements: []string{"select * from orders where id = $1"}},
+	{name: "write after a temporary table", after: "create temp table scratch (i int); drop table scratch", statements: []string{
+		"update accounts set balance = balance + 1 where id = $1",
+	}},
 	{name: "read beside a migration", beside: migration, startup: map[string]string{"search_path": "tenant, public"}, statements: []string{
 		"select total from invoices where id = $1",
 	}},
