@@ -55,6 +55,8 @@ PostgreSQL 18, three nodes and two proxies on three to five cores of a busy mach
 | The agent learns from the log what has changed, and many namesakes are followed off the loop | 4.7 | 43 | 60 |
 | The same build, quiet | 1.6 | 24 | |
 
+Two more runs had prepared statements. Their p99 was 39 and 21 ms when quiet, 39 and 44 ms beside that migration, and 114 and 55 ms beside one on a direct connection.
+
 With 200 schemas, in `tenants_migration_stalls_the_others`, the median is 6.9 ms against 1.2 directly.
 
 | 300 statements, s | Direct | Through a proxy | Ratio |
