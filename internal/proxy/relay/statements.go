@@ -173,11 +173,15 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	if st.Shape == 0 && s.backend.statements.Unnamed() == st {
 		return "", true // until it is described, the one under its alias may have other columns
 	}
-	if st.Presumed && st.Checked == s.class.db.Changes() {
+	if st.Presumed {
 		if s.backend.statements.Verify((*preparing)(s), st) && len(bind) > 0 {
 			s.askLoadTime(name, st, w.unread())
 		}
-		return "", true
+		if st.Checked == s.class.db.Changes() {
+			return "", true
+		}
+		w.checking = st // as below
+		return "", s.caughtUp()
 	}
 	var had bool
 	if b, to := &s.backend.statements, (*preparing)(s); st.Alias == "" || len(bind) == 0 {
