@@ -1,0 +1,34 @@
+# A known Parse is answered in the proxy
+
+**Decision.** A request that only prepares statements, outside a block, gets the description that a server gave within the last second for the same text, types, role, settings and catalog. A backend parses the text in the packet that first runs it.
+
+## The problem
+
+lib/pq prepares each statement with parameters and then runs it, and other drivers do that at each miss of their caches. That was two checkouts and two trips, and for a read two frontiers.
+For a point read `test/cost` counted 3 packets, 2 frontiers and 2 rounds. It now counts 2, 1 and 1, as for a statement that was prepared once. A write has 2 packets and 1 round.
+The time was measured only on busy cores, where it was within the noise.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Answer after a refresh of the catalog that began after the Parse arrived | Only argued. It is exact for definitions, but trades the trip to a backend for one to the agent, which statements must not wait for |
+| Answer, and run a shared copy | Only argued. The server checks `USAGE` on a named schema only when it parses, and a copy may be from before a reload |
+| **Answer, and parse at the first run** | One trip. A named statement's first run is planned afresh, as it is directly |
+
+## What is proved, and what is not
+
+A change of a definition is announced before it commits, through a proxy or by the event trigger. Each announcement, and its end, raises a count that is part of the key.
+Nothing is answered while a change to the statement's names is under way, without the trigger or a lease, in a block, or beside a session's own objects. A Parse that gave a notice is not kept.
+
+Nothing announces a reload, a change of role membership, a direct `GRANT` or `REVOKE`, or DDL by a superuser who has turned the trigger off. For up to a second after those the Parse can succeed where PostgreSQL's would fail, or describe the old columns.
+The first run then gets the server's error, or 0A000, as if the Parse had come just before the change. No statement runs by a stale description. That bound is a choice, and not a proof of equal replies.
+
+## Wrong guesses
+
+- Only the primary's descriptions were kept at first, since a standby may lag. But the Parse of a read goes to a replica, so nothing was saved for reads. A replica's now counts if all of them have the latest change.
+- After a change of the catalog the first run went the usual way, and could take a shared copy with no check of its schemas. It now always parses.
+
+## Not done
+
+A Parse inside a block takes locks and perhaps the snapshot, so it goes to the block's backend. A Parse with a string constant that does reach a backend still replaces the shared copy.
