@@ -39,7 +39,7 @@ func (a *analysis) usesUnnamed() { a.names = append(a.names, unnamed) }
 
 const unnamed = "pg_operator"
 
-// basis is what one analysis rests on. Only checked and looked change.
+// basis is what one analysis rests on. Only checked, looked and ownTypes change.
 type basis struct {
 	names   []string // in order; a hole stands for all
 	lacking []string // see Query.Lacks
@@ -47,6 +47,8 @@ type basis struct {
 	leads   leads
 	checked atomic.Uint32
 	looked  Looked
+
+	ownTypes atomic.Pointer[ownTypes]
 }
 
 // Looked belongs to the caller, which notes here when an analysis's names were last read from the server.

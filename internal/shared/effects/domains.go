@@ -21,16 +21,34 @@ func (u *unit) noteDomain(version string) {
 	}
 }
 
+// ownTypes is those of an analysis's names that have a type of their own, in one state of a catalog.
+type ownTypes struct {
+	history *history
+	serial  uint32
+	names   []*named
+}
+
+// ownTypesOf is needed behind every transaction, whose analysis has a name for each partition.
+func (c *catalog) ownTypesOf(b *basis) []*named {
+	found := b.ownTypes.Load()
+	if found == nil || found.history != c.history || found.serial != c.serial {
+		found = &ownTypes{history: c.history, serial: c.serial}
+		for _, name := range b.names {
+			if n := c.named(name); n.hasOwnType {
+				found.names = append(found.names, n)
+			}
+		}
+		b.ownTypes.Store(found)
+	}
+	return found.names
+}
+
 // AppendDomains appends the domains in the footprint.
 func (f *Footprint) AppendDomains(domains []Domain) []Domain {
 	if !f.UsesCatalog() {
 		return domains
 	}
-	for _, name := range f.basis.Load().names {
-		n := f.catalog.named(name)
-		if !n.hasOwnType {
-			continue
-		}
+	for _, n := range f.catalog.ownTypesOf(f.basis.Load()) {
 		has := f.within(n)
 		for _, o := range n.types {
 			if has(o.Schema) && f.catalog.unit(o.Node).typing().Domain != 0 {

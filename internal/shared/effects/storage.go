@@ -76,5 +76,9 @@ func (a *Analyzer) StorageChangedSince(q *Query, v StorageVersion) bool {
 
 // ComputesNames reports whether q may use objects beyond its Names.
 func (q *Query) ComputesNames() bool {
-	return q.UsesCatalog() && slices.Contains(q.basis.Load().names, sqltext.Hole)
+	if !q.UsesCatalog() {
+		return false
+	}
+	_, computes := slices.BinarySearch(q.basis.Load().names, sqltext.Hole)
+	return computes
 }
