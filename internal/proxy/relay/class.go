@@ -60,7 +60,7 @@ func (r *Relay) join(who Identity) *class {
 		r.learn(c, &who.Outset)
 	}
 	c.Credentials = who.Credentials // the latest password is the one that works
-	c.sessions++
+	c.enter()
 	return c
 }
 
@@ -79,6 +79,8 @@ func (r *Relay) newClass(who Identity) *class {
 	r.assignQuota(c)
 	return c
 }
+
+func (c *class) enter() { c.sessions++ }
 
 func (c *class) leave(now time.Duration) {
 	c.sessions--
@@ -99,7 +101,7 @@ func (r *Relay) forgetClass(key login.Key, c *class) {
 func (r *Relay) rejoin(l *Login, outdated *effects.Analyzer) (c *class) {
 	// A class that is here already knows of a later password or later defaults, if anything.
 	if c = r.classes[l.Who.Key()]; c != nil {
-		c.sessions++
+		c.enter()
 	} else {
 		l.Who.Joined()
 		if c = r.join(l.Who); c.hasOIDs() {
@@ -126,7 +128,7 @@ func (s *Session) joinWithStartup(names []string) {
 		c.Profile, c.snapshotDefault = old.Profile, old.snapshotDefault
 	}
 	c.Credentials = old.Credentials
-	c.sessions++
+	c.enter()
 	old.leave(r.now)
 	s.class = c
 }

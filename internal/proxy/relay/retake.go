@@ -100,7 +100,7 @@ func (c *lockClaim) ask(d control.Doubt) {
 // appointDeputy makes a session that is like the claim's own as far as a backend can tell.
 func (c *lockClaim) appointDeputy() *Session {
 	r, s := c.r, c.session
-	s.class.sessions++
+	s.class.enter()
 	c.deputy = &Session{
 		r: r, client: outbox.To(&c.link), class: s.class, since: r.now, seen: proof.NewSight(&r.frontier), retakes: c,
 		startup: s.startup.Clone(), settings: s.settings.Clone(), told: s.told, greeted: s.greeted,

@@ -24,7 +24,7 @@ func (s *Session) takePrivateClass() bool {
 	who.Profile += "/" + strconv.FormatUint(r.tokens.Serial(), 10)
 	c := r.newClass(who)
 	c.logins.SetApart(&shared.logins, &s.startup)
-	c.sessions++
+	c.enter()
 	shared.leave(r.now)
 	s.class, s.startup = c, s.startup.Only(login.KeptHere)
 	s.replaceSettings(s.startup.Clone())
