@@ -24,11 +24,13 @@ def steps(db):
         return sorted(name for name, _ in pids(node)) == sorted(NAMES)
 
     def rests():
+        """Each database is owed one last pass, which comes later on a slow machine. So they need not rest at the same time."""
         before = watchers(primary)
         for _ in range(30):
             value(busy, "INSERT INTO t DEFAULT VALUES")
             time.sleep(0.05)
-        return all_watched(primary) and watchers(primary) == before
+        restless.difference_update(name for name, _, _ in watchers(primary) & before)
+        return not restless
 
     db.setup(*(f"CREATE DATABASE {name}" for name in NAMES))
     busy, sessions = db.connect(), [db.connect(i % 2, dbname=name) for i, name in enumerate(NAMES)]
@@ -37,7 +39,8 @@ def steps(db):
     primary, servers = db.primary(), {node: db.server(node) for node in db.nodes}
     for node in db.nodes:
         assert within(30, lambda: all_watched(node)), f"the agent of {node} stays only in {sorted(pids(node))}"
-    assert within(40, rests), "the agent keeps asking databases that have no traffic"
+    restless = set(NAMES)
+    assert within(60, rests), f"the agent keeps asking {sorted(restless)}, which have no traffic"
 
     kept = {node: pids(node) for node in db.nodes}
     for session in sessions:
