@@ -117,6 +117,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [State that no analysis sees](hidden-state.md)
 - [Backends that have a temporary schema](temporary-schemas.md)
 - [The last wrong answers about a session's state](unseen-state.md)
+- [Wrong answers that still had a fix to try](last-wrong-answers.md)
 
 ## Reads, pools and speed
 
@@ -139,9 +140,19 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [How the proxy does its I/O](io-design.md)
 - [Changes to types, found by the backend's check](domains-in-the-check.md)
 - [Waiters make way](lock-waiters.md)
+- [A change of the schema is known by its schema](tenants-changes.md)
+- [Many databases](many-databases.md)
+- [An idle cluster](idle-cluster.md)
+- [Pools' resets are answered in the proxy](pool-resets.md)
+- [No scan of `pg_locks` for plain locks](counted-locks.md)
+- [A known Parse is answered in the proxy](known-parses.md)
+- [A connection for each request](login-cost.md)
+- [A mix that ORMs would send](orm-mix.md)
 
 ## The code
 
+- [The relay's state has owners](relay-owners.md)
+- [Splitting the PostgreSQL engine by job](engine-packages.md)
 - [Splitting `control`, and what is written once](written-once.md)
 
 ## Testing

@@ -110,3 +110,9 @@ The test now runs without autovacuum, as `TestMoreIsReplayedIfNothingHasBeenComm
 With an `ANALYZE` of three catalogs ahead of `KillPrimary`, 30 other tests of `test/commit` and `test/protocol` passed, run for PostgreSQL 15 alone. Not tried: the random programs, the transcripts, the cuts at every message and the other packages.
 
 `trigger_state_lost_with_a_commits_reply` failed 2 of its first 20 runs beside load, with FATAL 57P01 after an acknowledged commit. It thawed the standbys without waiting for its terminate to end the commit's wait. With that wait it passed 60 of 60, and still fails on 92502c0.
+
+## Commit 8684e38c
+
+Its product had passed a whole run. The next failed in `slow primary`, where one statement was refused after 10.109 s. That was the product: [a request that had yet to be sent](slow-failures.md#a-request-that-had-yet-to-be-sent).
+
+One later run filled the disk, beside a build cache of over 70 GB. Each package's test program links PostgreSQL's parser, and the relay alone now has dozens.

@@ -239,3 +239,27 @@ Three of those sat exactly where a test had been made narrower. The testers judg
 Nobody else has judged the tests that these last fixes changed, or [the attempts](unseen-state.md) that followed the testers' verdict that some wrong answers had a fix left to try.
 
 Leads: 53300 came after up to 14 s, perhaps since a displaced waiter's limit in the queue starts again. A plain `SELECT` got 08007 in a failover. Both were on starved cores.
+
+## After the relay's move, and the narrower waits for the catalog
+
+Two model testers wrote none of it. All ran on starved cores.
+
+| Check | Result |
+|---|---|
+| The checker, on 24772e17 | 12 faults and 18,262 writes: nothing lost or doubled. Two refusals with 53300 came after 10.01 and 10.05 s |
+| An upgrade from ea48181 under load, in each order | No error |
+| Reads that race DDL, through 11 crashes | None of 4,899 writes was lost or doubled |
+| 145 pairs of a schema change and a way to make it; 280 checks of quiet, recreated and swapped databases | No state lost or leaked |
+| 464 random sessions with resets, and 355 with advisory locks | As directly. The counts of locks after a failover were not judged |
+
+| Find | Now |
+|---|---|
+| A logical consumer made a stop wait 63 s and lose an unlogged table. The wait was new | [Fixed](unlogged-tables.md) |
+| An unlogged sequence went back after direct inserts | Fixed |
+| A stop beside a stopped standby waits 30 s and reports a loss | `stop_beside_a_stopped_standby_reports_a_loss` |
+| A write whose Parse the proxy had answered was committed, where PostgreSQL gives 0A000. That was new | See [known Parses](known-parses.md) |
+| A definition that is changed and changed back under a statement loses what it set. So on ea48181 | `change_undone_under_a_statement` |
+
+One of them read the records of the README's losses and wrong answers, and agreed that stock PostgreSQL does the same or that a fix has failed, for all but three.
+Each of those has something left to try: a cheaper read-back behind immutable C code; holding up a promotion, or keeping the old links, where the successor has no room for unlogged files; and a signed time in a marker against the false line of `holdfast commits`.
+The fixes for two more pass their cases, and were declined because they pin ordinary sessions. Fetching the files of Patroni's hole in the archive has not been tried either.

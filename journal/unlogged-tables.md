@@ -79,7 +79,7 @@ The gate now lets a commit go once the server is stopping, no session is left th
 `SET LOGGED` still goes first, since rows in the log outlast any failure that follows. A switchover is still refused, because it can be, and the copy has no bound on its pause.
 
 **Limits.** The old agent must live until the copy ends. The successor needs the room, the checkpoint, and a server that was started with the command, which one of ea48181 was not.
-PostgreSQL's shutdown waits until each logical consumer has confirmed all that was read for it. A tester's consumer confirmed only the last change that it had handled, as psycopg2's does: nothing was served for 63 s, and the table was then empty. So the agent terminates those WAL senders once the server is stopping. One that runs SQL in the moment before could read a commit that the gate has let go.
+PostgreSQL's shutdown waits until each logical consumer has confirmed all that was read for it. A tester's consumer confirmed only the last change that it had handled, as psycopg2's does while a change is unconfirmed: nothing was served for 63 s, and the table was then empty. So the agent terminates those WAL senders once the server is stopping. One that runs SQL in the moment before could read a commit that the gate has let go.
 
 The same tester found that `SET LOGGED` copies a sequence's count of values that are logged ahead. Up to 32 draws on a direct connection then wrote no WAL, and came again after the switchover. A `setval` of its present state now follows.
 A standby that is stopped just after such a shutdown, with no successor, may say that the archive could lack commits: once in 5 staggered stops with an archive, and no row was lost.
