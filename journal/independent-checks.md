@@ -247,7 +247,10 @@ Two model testers wrote none of it. All ran on starved cores.
 | Check | Result |
 |---|---|
 | The checker, on 24772e17 | 12 faults and 18,262 writes: nothing lost or doubled. Two refusals with 53300 came after 10.01 and 10.05 s |
-| An upgrade from ea48181 under load, in each order | No error |
+| The checker, on 5c2a7811 | 14 faults and 37,655 writes: no violation. Its partitions and overload were not run |
+| An upgrade from ea48181 under load, in each order, last on 6d4d97e4 | No error. In one of some 36 more, `currval` got 55000, which did not repeat |
+| Over 100,000 random requests beside a plain server, through failovers, workers' deaths and upgrades | No regression |
+| The tests that the move adapted | As strict as before. `TestAPoolsResetOutlivesItsBackendAtAnyLevel` had been deleted, and is back without its wait for a backend, which that reset no longer has |
 | Reads that race DDL, through 11 crashes | None of 4,899 writes was lost or doubled |
 | 145 pairs of a schema change and a way to make it; 280 checks of quiet, recreated and swapped databases | No state lost or leaked |
 | 464 random sessions with resets, and 355 with advisory locks | As directly. The counts of locks after a failover were not judged |

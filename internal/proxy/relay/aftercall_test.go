@@ -43,6 +43,19 @@ func TestAPoolsResetIsNeverRefusedForWantOfAServer(t *testing.T) {
 	}
 }
 
+func TestAPoolsResetOutlivesItsBackendAtAnyLevel(t *testing.T) {
+	const reset = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"
+	w := newSimulation(t, 1, 2)
+	c := w.newClient()
+	c.knows(reset)
+	w.want("a write", c.query(insertRow), "")
+	c.s.settings.Set("default_transaction_isolation", "serializable")
+	c.s.eager.Outdate()
+	c.s.Receive(simpleQuery(reset))
+	w.crash()
+	w.want("the answer", c.outcome(), "ok ok ok ok I")
+}
+
 func TestALoneDeallocateNeedsNoServer(t *testing.T) {
 	for code, begin := range shortages {
 		w := newSimulation(t, 1, 1)

@@ -1,7 +1,7 @@
 """A stop of the primary keeps the files of unlogged tables beside a consumer of changes too.
 
 Steps: a prepared transaction locks an unlogged table. A logical consumer streams, and answers each keepalive with the position of the
-last change that it has handled, as psycopg2's does. The primary's agent gets SIGTERM.
+last change that it has handled. The primary's agent gets SIGTERM.
 Expected: the successor has the row. CONTROL=1 has no consumer.
 The danger: a fast shutdown writes its checkpoint only once every logical WAL sender has ended, and that waits until its client confirms all that was read.
 Versions: 15 and 18
