@@ -1,8 +1,11 @@
 package relay
 
 import (
+	"slices"
+
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -20,7 +23,7 @@ func (s *Session) noteColumns(st *session.Statement) {
 // keptItsColumns refuses a statement that a backend has just described with other columns than it first had.
 func (s *Session) keptItsColumns(st *session.Statement) bool {
 	w := s.w
-	if w.changedShape != st {
+	if doubtColumns(s, st); w.changedShape != st {
 		return true
 	}
 	if s.refuse(failure.ResultChanged); w.refusal != nil {
@@ -29,8 +32,32 @@ func (s *Session) keptItsColumns(st *session.Statement) bool {
 	return false
 }
 
+// doubtColumns has a backend that prepares a statement again describe it before it runs, if its names may have come to mean other objects.
+// Otherwise it runs at once, and other columns cost the backend. So a write does not run on another session's description either.
+func doubtColumns(s *Session, st *session.Statement) {
+	now := s.eagerSettings().Context
+	if s.mayHaveOwnObjects() || s.w.delta.Touches(outline.AffectsParsing) {
+		now++
+	}
+	if now != st.Namespace || st.Presumed && !st.HasNoRows() && effects.AnyOf(st.Query.Statements, effects.Writes) {
+		st.Namespace, st.Checked = now, 0
+	}
+}
+
+var errExecutesCommand = failure.Explained(failure.New(failure.CodeUnsupported, "EXECUTE cannot run this prepared command"),
+	"It was prepared with a Parse message, and it resets a setting or manages the transaction or the session.", "Run it with Bind and Execute messages, or send its text.")
+
+// followedAlone reports whether the proxy has a part to play in a command, which it does only for one that is sent as such.
+func followedAlone(st effects.Statement) bool {
+	return st.Kind != effects.Plain || st.Flags&effects.ResetsAll != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return set.Reset })
+}
+
 // mirrorToRun gives the backend a statement of SQL's that is about to run. If it returns false, the session waits for its columns.
 func (s *Session) mirrorToRun(name string, st *session.Statement) bool {
+	if !st.SQL && slices.ContainsFunc(st.Query.Statements, followedAlone) {
+		s.refuse(errExecutesCommand)
+		return false
+	}
 	if !s.backend.statements.MirrorToRun((*preparing)(s), name, st, s.statements.Get([]byte(name))) || st.Checked == s.class.db.Changes() {
 		return true
 	}

@@ -54,6 +54,8 @@ type Statement struct {
 	Question uint64
 	// Since is the count of changes to the catalog when the client prepared it, and Checked that at which Shape was last seen to hold.
 	Since, Checked uint64
+	// Namespace identifies the state of the session for which Checked holds.
+	Namespace uint64
 
 	// Query is what Analyzer found it to do.
 	Query    *effects.Query

@@ -68,7 +68,7 @@ func (c *Context) KeepApart(st *session.Statement, serial uint64) {
 
 // NoteParsing comes behind the message that prepares a client's statement. It returns the settings that the backend must be asked for, if it has started.
 func (c *Context) NoteParsing(st *session.Statement, started bool) (ask [][]byte) {
-	if st.Context = c.Parsing; c.Parsing != 0 {
+	if st.Context, st.Namespace = c.Parsing, c.Parsing; c.Parsing != 0 {
 		st.Quiet = c.Eager.Only(isQuietParsing)
 	}
 	if !started || !c.Delta.Touches(isQuietParsing) || !c.mayFollowQuery(st) {
