@@ -71,3 +71,4 @@ and 430 to 500 after a crash. **200 busy databases have not been shown to run as
 - A standby polls eight copies a second in all. With many databases a copy can be 25 s old, and then needs a pass when it is adopted. One of over about 2,000 tables is read anew.
 - In one run of `databases_cost_only_their_traffic`, on 15 at a load of 150, one idle database of ten was polled for a whole minute. The cause was not found. The guess is a pass that was starved, after which
   the next is fifty times as far off and polls go on meanwhile. The case now allows two.
+- In 2 of 17 further runs all ten were. The sign then had `pg_conf_load_time()`, which each backend keeps for itself, so it differed whenever the pool gave another connection. The frontier's samples now stand for it.

@@ -16,7 +16,7 @@ where datid is not null and (usesysid is distinct from (select oid from pg_authi
 group by 1`
 
 	// Roles, tablespaces and settings belong to every database's catalog.
-	countsQuery = `select oid, datname::text, current_setting('track_counts') <> 'on', concat_ws(' ', oid, xmin, pg_conf_load_time(),
+	countsQuery = `select oid, datname::text, current_setting('track_counts') <> 'on', concat_ws(' ', oid, xmin,
   pg_stat_get_db_tuples_inserted(oid), pg_stat_get_db_tuples_updated(oid), pg_stat_get_db_tuples_deleted(oid),
   (select sum(hash_record_extended((tableoid, ctid, xmin), 0)) from (select tableoid, ctid, xmin from pg_authid
     union all select tableoid, ctid, xmin from pg_auth_members union all select tableoid, ctid, xmin from pg_db_role_setting

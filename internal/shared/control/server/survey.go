@@ -78,12 +78,18 @@ func (s *surveys) reservePoll(spacing time.Duration) time.Duration {
 func (c *catalogs) survey(db Surveyed) {
 	t := c.term
 	var before map[string]Activity
+	var loaded int64
 	for {
 		select {
 		case <-c.surveys.due:
 		case <-t.ctx.Done():
 			return
 		}
+		c.surveys.mu.Lock()
+		if loaded != c.surveys.loaded { // each backend has its own time of that, so it is no part of a sign
+			loaded, before = c.surveys.loaded, nil
+		}
+		c.surveys.mu.Unlock()
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(t.ctx, control.QueryTimeout)
 		now, err := db.Survey(ctx)
