@@ -141,6 +141,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Changes to types, found by the backend's check](domains-in-the-check.md)
 - [Waiters make way](lock-waiters.md)
 - [A change of the schema is known by its schema](tenants-changes.md)
+- [The agent follows the log for changes to the catalog](catalog-trail.md)
 - [Many databases](many-databases.md)
 - [An idle cluster](idle-cluster.md)
 - [Pools' resets are answered in the proxy](pool-resets.md)
