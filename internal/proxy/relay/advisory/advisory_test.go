@@ -74,3 +74,15 @@ func TestALockThatNoStepHasTakenIsClaimed(t *testing.T) {
 	}
 	h.Reclaim(new(int), loss, &lifesigns.Signs{}, 1, time.Second)
 }
+
+func TestAStepThatWentWithItsAttemptIsNotCountedAgain(t *testing.T) {
+	var h Holder[struct{}]
+	for range 2 {
+		h.BackendGivenUp(false, false)
+		h.Add(&Step{takes: true, calls: []effects.LockCall{{Action: effects.TakeLock, Sure: true, KeyKnown: true}}}, 0, false)
+		h.Count()
+	}
+	if held, exact := h.expected(len(h.steps)); !exact || len(held) != 1 || held[0].Count != 1 {
+		t.Errorf("the session has %+v, exactly: %t", held, exact)
+	}
+}

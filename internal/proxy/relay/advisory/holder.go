@@ -238,9 +238,14 @@ func (h *Holder[C]) TransactionOver(pinned bool) {
 }
 
 // BackendGivenUp comes when the session gives up its backend, if it has one, with whatever is on it.
+// The steps of which its client has not heard go with the attempt, or the next would count them twice.
 func (h *Holder[C]) BackendGivenUp(pinned, hasBackend bool) {
-	if h.Any() && h.claim == nil && (pinned || hasBackend && len(h.steps) > h.earlier) {
+	switch {
+	case !h.Any() || h.claim != nil:
+	case pinned || hasBackend && len(h.steps) > h.earlier:
 		h.state = nil
+	default:
+		h.steps, h.offered = h.steps[:h.told], h.told
 	}
 }
 
