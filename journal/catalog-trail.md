@@ -79,7 +79,7 @@ With 2,000 namesakes, and two more clusters on the same cores, no form was told 
 - The one call for each backend after any invalidation. The fourth option above would end it for most statements.
 - An analysis has a name for each partition. After any change to the catalog, the proxy goes through all of them for each statement, in `Footprint.stamped`, which was two fifths of its time beside `CREATE TABLE` and new partitions. One name for a partitioned table would end that.
 - A new partition has its whole table analysed again, and its statements run on the primary meanwhile.
-- What it costs to follow the log under a heavy load of writes was not measured.
+- Following the log showed no cost in three alternating runs of `bench --only '^cost/'` on an idle VM, with all else that changed between 8684e38c and 2789b66b. The agent's µs for a single update were 29, 30 and 26 before, and 23, 21 and 29 after; for `tpcb` 67, 66 and 59, and 65, 47 and 75. In the last of those runs, in which the host withheld 3 CPU seconds, all nine rows were 14 to 29% slower. Heavier loads were not measured.
 
 ## Backends that have had temporary tables
 

@@ -116,3 +116,5 @@ With an `ANALYZE` of three catalogs ahead of `KillPrimary`, 30 other tests of `t
 Its product had passed a whole run. The next failed in `slow primary`, where one statement was refused after 10.109 s. That was the product: [a request that had yet to be sent](slow-failures.md#a-request-that-had-yet-to-be-sent).
 
 One later run filled the disk, beside a build cache of over 70 GB. Each package's test program links PostgreSQL's parser, and the relay alone now has dozens.
+
+A run of 2789b66b failed in the simulation, on the product: [an advisory lock was counted twice](counted-locks.md#a-step-that-was-counted-twice).

@@ -50,3 +50,9 @@ The agent must know which open transactions may have logged their commit. It ask
 
 - A session whose lock came from hidden text, and whose open transaction had only freed another, lost its holder just before the claim used it. That was a nil pointer. `TestALockThatNoStepHasTakenIsClaimed` has it.
 - The new schedules of the simulation had four workers die in 0.7 s under a `LISTEN` that waited for a backend. Each forgot a wait of under 250 ms, and the request was refused after 10.5 s. A queued request that has outlived one worker now keeps all of its wait.
+
+## A step that was counted twice
+
+Seed 144 of the simulation ended with a lock held twice that its client had taken once. A backend had refused the session's settings with the lock statement behind them, and the transaction started over on another.
+The first attempt's step stayed, since steps were dropped only with a backend that the session still had. After a failover the lock was taken again twice, so one unlock would have left it held.
+Steps of which the client has not heard now go with any attempt that is thrown away.
