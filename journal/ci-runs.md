@@ -118,3 +118,12 @@ Its product had passed a whole run. The next failed in `slow primary`, where one
 One later run filled the disk, beside a build cache of over 70 GB. Each package's test program links PostgreSQL's parser, and the relay alone now has dozens.
 
 A run of 2789b66b failed in the simulation, on the product: [an advisory lock was counted twice](counted-locks.md#a-step-that-was-counted-twice).
+
+## Commit 3ad5761b
+
+It had passed a whole run, and the next failed twice, both times on the product.
+A terminated write ran again, [in the 13 s that were forgiven after a promotion](one-door.md#the-count-of-terminates).
+
+PDO's held cursor got `rows_changed` in a cluster that was seconds old. To excuse the commits that the cursor did not see, the new primary needs a horizon from before they began.
+A standby's agent asked for one only once a second while its server was starting. Of 18 runs with the horizons logged, none failed, but in 7 the first came after the test's schema had been made.
+The failed run's logs were not kept, so that cause is inferred. The agent now asks as soon as it finds the standby streaming.

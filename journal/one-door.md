@@ -57,4 +57,6 @@ DDL for publications was considered, since Debezium can make its own on that con
 After a worker's death, the server's count of terminated sessions decides whether unanswered work may run again. Behind the default rules it was at first not asked at all.
 The checker then saw a write commit that the superuser had terminated while its worker hung. So there it is asked too, and only up to 13 s after a promotion are forgiven, for the promotion's own.
 Elsewhere it no longer applies to a backend that the agent itself found alive.
-Forgiving that everywhere was written and dropped: a promotion's readers can exit later than that, and it could hide a real terminate.
+That window was a hole too. A founding is a promotion, so `hung_worker_fails_an_unanswered_write` fell into it whenever the first count came while the server was still in recovery.
+The promotion now names the readers that it ends, and they are taken off the count as the agent's other signals are. Nothing is forgiven by its time, under any rules.
+Forgiving a term's start everywhere was written and dropped earlier: a promotion's readers can exit later than that, and it could hide a real terminate.

@@ -27,6 +27,8 @@ func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, 
 	switch a.cfg.Engine {
 	case EnginePostgres:
 		opts.Carry = func(ctx context.Context, p engine.Proposal) error { return a.database.(*managed).carry(ctx, p) }
+		opts.Streams = func() { a.database.(*managed).Streams() }
+		opts.Terminated = func(database string, pid uint32) { a.database.(*managed).Terminated(database, pid) }
 		opts.ProxiesCert = a.identity.Proxies().PEM()
 		server, err := postgres.New(opts)
 		if err != nil {

@@ -3,10 +3,8 @@ package agent
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
-	"time"
 
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/server"
@@ -46,17 +44,6 @@ func (m *managed) Strangers(ctx context.Context) (strangers []server.Stranger, e
 		strangers = append(strangers, server.Stranger{Backend: control.Backend{Database: v.Database, PID: v.PID, Started: v.Started}, User: v.User, Addr: v.Addr})
 	}
 	return strangers, err
-}
-
-// LastTerminates implements server.TerminateCounter. A promotion's own cannot be told from others' of that moment.
-// They are forgiven where only the superuser on this host, who is outside the promises, could have sent any.
-func (m *managed) LastTerminates(ctx context.Context) (map[string]time.Time, error) {
-	last, err := m.Services.LastTerminates(ctx)
-	if !m.server.Entrance.TakesDirectLogins() {
-		last = maps.Clone(last)
-		maps.DeleteFunc(last, func(_ string, found time.Time) bool { return m.MayBePromotions(found) })
-	}
-	return last, err
 }
 
 // auditEntrance names the hosts from which a role can pass the proxies by, though agent.hba does not say so.

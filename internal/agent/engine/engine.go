@@ -54,6 +54,10 @@ type Options struct {
 	Leader func() *cluster.Heartbeat
 	// Carry waits until the primary's settings, with a change that is proposed, would survive any failover.
 	Carry func(context.Context, Proposal) error
+	// Streams is called each time that Status finds a standby streaming. It does not block, and may be nil.
+	Streams func()
+	// Terminated is called for each reader that the engine ends to let replay finish. It may be nil.
+	Terminated func(database string, pid uint32)
 	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.
 	Changed func()
 	// Exited is called, from any goroutine, when the server ends other than by

@@ -114,7 +114,8 @@ select current_setting('primary_conninfo') = ''
 
 // clearReplay ends what can hold replay back. While a query or a pause does so,
 // the standby does not detach, and goes on acknowledging commits. A role can turn track_activities off.
-const clearReplay = `(select pg_wal_replay_resume()::text || count(pg_terminate_backend(pid)) from pg_stat_activity
+const clearReplay = `pg_wal_replay_resume()::text,
+       (select json_object_agg(pid, datname) filter (where pg_terminate_backend(pid)) from pg_stat_activity
          where backend_type = 'client backend' and (xact_start is not null or state = 'disabled') and usename <> current_user)`
 
 // awaitEndOfLog returns the end of the log once nothing can be added to it.
@@ -127,14 +128,20 @@ func (s *Server) awaitEndOfLog(ctx context.Context, patient bool) (cluster.LSN, 
 	var wokenAt string
 	query, longestPause := fmt.Sprintf(replayState, clearReplay), 10*time.Millisecond
 	if patient {
-		query, longestPause = fmt.Sprintf(replayState, "null"), 200*time.Millisecond
+		query, longestPause = fmt.Sprintf(replayState, "null, null::json"), 200*time.Millisecond
 	}
 	for pause := 500 * time.Microsecond; ; pause = min(pause+pause/8, longestPause) {
 		var asleep bool
 		var startup, parked int
 		var replayed, delay string
-		if err := s.ops.Row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil); err != nil {
+		var readers map[uint32]string
+		if err := s.ops.Row(ctx, query, &asleep, &startup, &parked, &replayed, &delay, nil, &readers); err != nil {
 			return 0, err
+		}
+		for pid, database := range readers {
+			if s.Opts.Terminated != nil {
+				s.Opts.Terminated(database, pid)
+			}
 		}
 		var err error
 		switch {

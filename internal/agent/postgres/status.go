@@ -95,6 +95,9 @@ func (s *Server) Status(ctx context.Context) (status cluster.Status, err error) 
 		s.unpausedAt = time.Now()
 	}
 	status.Delayed = status.Delayed || time.Since(s.unpausedAt) > briefPause
+	if status.Streaming && s.Opts.Streams != nil {
+		s.Opts.Streams()
+	}
 	if status.Streaming {
 		if err := s.tendLocks(ctx, &status, instance); err != nil {
 			return status, err

@@ -148,9 +148,6 @@ func (e *Keeper) Admitted() []string {
 	return e.admitted()
 }
 
-// TakesDirectLogins reports whether the server admits more than it does by default.
-func (e *Keeper) TakesDirectLogins() bool { return len(e.Opts.HBA) > 0 || len(e.Admitted()) > 0 }
-
 // Admit is that of server.Doorkeeper.
 func (e *Keeper) Admit(hosts []string, complete bool) (changed bool, err error) {
 	e.mu.Lock()

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/wait"
 )
 
 // A commit's record does not say where its transaction began to write. But a standby's next xid
@@ -26,7 +25,8 @@ type xidHorizon struct {
 type xidHorizons struct {
 	mu      sync.Mutex
 	started time.Time
-	all     []xidHorizon // oldest first
+	all     []xidHorizon  // oldest first
+	streams chan struct{} // unbuffered: see Streams
 }
 
 // horizonQuery reads the position first. The age counts up to the next xid.
@@ -37,15 +37,31 @@ from (select pg_last_wal_replay_lsn() where pg_is_in_recovery() offset 0) standb
 func (h *xidHorizons) follow(ctx context.Context, pool *pgxpool.Pool) {
 	const spacing, shortest, longest, elsewhere = 256 << 10, 20 * time.Millisecond, 250 * time.Millisecond, time.Second
 	var last control.LSN
-	for pause := shortest; wait.Sleep(ctx, pause) == nil; {
+	var streams <-chan struct{} // while the server does not answer as a standby
+	for pause := shortest; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-streams:
+		case <-time.After(pause):
+		}
 		var started time.Time
 		var now xidHorizon
 		if err := pool.QueryRow(ctx, horizonQuery).Scan(&started, (*uint64)(&now.replayed), &now.nextXID); err != nil {
-			pause = min(2*pause, elsewhere)
+			pause, streams = min(2*pause, elsewhere), h.streams
 			continue
 		}
 		h.add(started, now)
+		streams = nil
 		pause, last = min(max(pause*spacing/time.Duration(max(1, now.replayed-last)), shortest), longest), now.replayed
+	}
+}
+
+// Streams says that the server is a standby at work. Until its first horizon, no commit that it replays can be shown to be harmless.
+func (s *Services) Streams() {
+	select {
+	case s.horizons.streams <- struct{}{}:
+	default:
 	}
 }
 

@@ -105,6 +105,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	s.places.connect, s.places.databases = s.connectBesideLimit, map[string]*placesIn{}
 	s.endings.Run = s.listEndings
 	s.terminates.looks.Run, s.terminates.databases = s.countTerminates, map[string]terminated{}
+	s.horizons.streams = make(chan struct{})
 	go s.horizons.follow(ctx, s.general)
 	go s.followTerminates(ctx)
 	return s

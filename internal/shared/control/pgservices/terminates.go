@@ -15,8 +15,7 @@ import (
 
 // A backend that is gone tells nobody why, but the server counts those that were terminated. The agent takes its own off that.
 
-const terminatesQuery = `select datname::text, pg_stat_get_db_sessions_killed(oid), pg_is_in_recovery() from pg_database
-where pg_stat_get_db_sessions_killed(oid) > 0 or datname = current_database()`
+const terminatesQuery = `select datname::text, pg_stat_get_db_sessions_killed(oid) from pg_database where pg_stat_get_db_sessions_killed(oid) > 0`
 
 // countedWithin is how long the count is expected to rise for a signal of the agent's. It does not if the backend was ending anyway.
 const countedWithin = 3 * time.Second
@@ -27,7 +26,6 @@ type terminates struct {
 	looks     wait.Batcher[struct{}, map[string]time.Time]
 	mu        sync.Mutex
 	databases map[string]terminated
-	standbyAt time.Time             // when the server was last seen in recovery
 	ended     map[process]time.Time // the backends that the agent has found alive and terminated, and when
 }
 
@@ -92,12 +90,9 @@ func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, er
 	return last, err
 }
 
-// MayBePromotions reports whether a time from LastTerminates may be that of the readers whom the promotion has ended.
-func (s *Services) MayBePromotions(found time.Time) bool {
-	t := &s.terminates
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return found.Before(t.standbyAt.Add(2*countEvery + countedWithin))
+// Terminated notes a backend that another part of the agent has ended, so that it does not pass for an operator's doing.
+func (s *Services) Terminated(database string, pid uint32) {
+	s.terminates.expect(control.Backend{Database: database, PID: pid}, 1)
 }
 
 // Ended implements server.TerminateCounter.
@@ -131,16 +126,10 @@ func (s *Services) countTerminates([]struct{}) (map[string]time.Time, error) {
 	defer cancel()
 	var name string
 	var count int64
-	var standby bool
 	counts, began := map[string]int64{}, time.Now()
 	rows, _ := s.general.Query(ctx, terminatesQuery) // the rows carry the error
-	if _, err := pgx.ForEachRow(rows, []any{&name, &count, &standby}, func() error { counts[name] = count; return nil }); err != nil {
+	if _, err := pgx.ForEachRow(rows, []any{&name, &count}, func() error { counts[name] = count; return nil }); err != nil {
 		return nil, err
-	}
-	if standby {
-		s.terminates.mu.Lock()
-		s.terminates.standbyAt = time.Now()
-		s.terminates.mu.Unlock()
 	}
 	return s.terminates.note(counts, began), nil
 }
