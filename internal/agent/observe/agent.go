@@ -209,6 +209,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() { a.readSettings(ctx) })
 	group.Go(func() { a.keepWatermark(ctx) })
 	group.Go(func() { a.keepLog(ctx) })
+	group.Go(func() { a.fetchBacklog(ctx) })
 	for _, n := range a.cfg.Nodes {
 		group.Go(func() { a.standIn(ctx, n) })
 	}

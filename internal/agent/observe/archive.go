@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,23 +43,32 @@ type unarchived struct {
 	From     cluster.LSN // the log from this segment on
 	Files    string      // and these, between spaces
 	Keep     cluster.LSN `json:",omitempty"` // see keepLog
+	Lost     span        `json:",omitzero"`  // covers the segments among Files that the primary does not have
+}
+
+// span is the log from From up to To.
+type span struct{ From, To cluster.LSN }
+
+// keeps reports whether a server that has the segment is to keep it. Those that the primary has lost may precede Keep
+// by any distance, so only their copies stay, and not the log in between.
+func (u unarchived) keeps(start cluster.LSN) bool {
+	return start >= u.Keep || u.Lost.From <= start && start < u.Lost.To
 }
 
 var walFile = regexp.MustCompile(`^[0-9A-F]{8}([0-9A-F]{16}|\.history)$`)
 
-// before lists those files that precede the last timeline of the history.
-func (u unarchived) before(history cluster.History, segmentSize uint64) []string {
+// upTo lists the files, but none of the log from From on that ends after that position.
+func (u unarchived) upTo(end cluster.LSN, history cluster.History, segmentSize uint64) []string {
 	if u.Timeline == 0 {
 		return nil
 	}
 	files := slices.DeleteFunc(strings.Fields(u.Files), func(name string) bool { return !walFile.MatchString(name) })
-	last := len(history) - 1
-	for _, fork := range history[:last] {
+	for _, fork := range history[:len(history)-1] {
 		if fork.Epoch > u.Timeline {
 			files = append(files, fmt.Sprintf("%08X.history", fork.Epoch))
 		}
 	}
-	for at, size := u.From, cluster.LSN(segmentSize); at+size <= history[last].Start; at += size {
+	for at, size := u.From, cluster.LSN(segmentSize); at+size <= end; at += size {
 		files = append(files, wal.ArchivedName(history, at, segmentSize))
 	}
 	return files
@@ -72,7 +82,7 @@ type archivist struct {
 	debts     []string // what that comes to
 	owed      []string // those of them that are left to this agent
 	refused   []string // likewise, until they are offered again
-	lost      []string
+	lost      []string // those that this server does not have, until fetchBacklog finds them
 	pause     time.Duration
 	resume    time.Time
 
@@ -163,12 +173,17 @@ func (k *archivist) step(ctx context.Context) (err error) {
 		return err
 	}
 	if k.debts == nil {
-		k.owed = k.inherited.before(k.history, size)
+		k.owed = k.inherited.upTo(k.history[len(k.history)-1].Start, k.history, size)
 		k.debts = append([]string{}, k.owed...)
 	}
 	works := len(ready) == 0 && slices.ContainsFunc(k.refused, func(name string) bool { return k.refusals.due(name, k.successes) })
-	if len(k.owed) == 0 && (works || time.Now().After(k.resume)) {
-		k.owed = slices.Clone(k.refused)
+	if len(k.owed) == 0 {
+		if works || time.Now().After(k.resume) {
+			k.owed = slices.Clone(k.refused)
+		}
+		if err := k.recall(ctx); err != nil {
+			return err
+		}
 	}
 	// A former primary's archiver may still have them on its list.
 	k.owed = slices.DeleteFunc(k.owed, func(name string) bool { return slices.Contains(ready, name) })
@@ -201,11 +216,31 @@ func (k *archivist) step(ctx context.Context) (err error) {
 			now.Keep = min(now.Keep, start)
 		}
 	}
+	for _, name := range k.lost {
+		if _, start, isSegment := parseName(name, size); isSegment {
+			now.Lost = span{min(cmp.Or(now.Lost.From, start), start), max(now.Lost.To, start+cluster.LSN(size))}
+		}
+	}
 	k.report(now, k.findings())
 	if err != nil || len(k.owed) == 0 {
 		return err
 	}
 	return k.offer(ctx, command, library)
+}
+
+// recall makes the lost files that have been fetched owed again.
+func (k *archivist) recall(ctx context.Context) error {
+	still, err := absent(ctx, k.conn, k.lost)
+	if err != nil {
+		return err
+	}
+	for _, name := range k.lost {
+		if _, lost := slices.BinarySearch(still, name); !lost {
+			k.owed = append(k.owed, name)
+		}
+	}
+	k.lost = still
+	return nil
 }
 
 // needs reports whether a restore needs a file although the backup with that label, if any, has been taken.
@@ -238,7 +273,7 @@ func (k *archivist) offer(ctx context.Context, command string, library bool) err
 	if len(k.owed) == 0 {
 		k.resume, k.pause = time.Now().Add(k.pause), min(2*k.pause, longestRefusal)
 		if len(k.lost) > 0 && !kept {
-			k.log.Error("the archive may lack log that this server does not have; take a base backup", "from", slices.Min(k.lost))
+			k.log.Warn("the archive may lack log that this server does not have; unless another server has it, take a base backup", "from", slices.Min(k.lost))
 		}
 	}
 	return nil
@@ -281,7 +316,7 @@ func (k *archivist) findings() (findings []control.Finding) {
 		}
 	}
 	note(k.refused, "the archive has not taken it; if it is not there, a restore ends before it")
-	note(k.lost, "this one does not have it; take a base backup")
+	note(k.lost, "this one has not found it on any server; take a base backup")
 	return findings
 }
 

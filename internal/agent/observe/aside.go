@@ -34,22 +34,23 @@ from (select pg_size_bytes(current_setting('wal_segment_size')), pg_size_bytes(c
 	letGo     = `cd pg_wal/archive_status && { test -e %[1]s.ready || touch %[1]s.done; }`
 )
 
-// setAside makes the folder hold the old part of the log from keep on, and returns from where the slot is needed.
+// setAside makes the folder hold the old part of the log that is to be kept, and returns from where the slot is needed.
 // The commands have a connection of their own, since any error would cost a session its slot.
-func setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN, seen *sighting) (needed cluster.LSN, err error) {
+func setAside(ctx context.Context, conn *pgx.Conn, u unarchived, seen *sighting) (needed cluster.LSN, err error) {
 	var size, oldest, end uint64
 	var segments, copies []string
 	if err := conn.QueryRow(ctx, asideQuery).Scan(&size, &segments, &copies, &oldest, &end); err != nil {
-		return keep, err
+		return u.Keep, err
 	}
-	from, needed := max(keep, cluster.LSN(oldest)), cluster.LSN(end-end%size)
+	wanted := func(start cluster.LSN) bool { return start >= cluster.LSN(oldest) && u.keeps(start) }
+	needed = max(u.Keep, cluster.LSN(end-end%size))
 	commands := &shellSession{config: conn.Config()}
 	defer commands.close()
 	began, copied := time.Now(), map[string]bool{}
 	goesOn := func() bool { return err == nil && time.Since(began) < keepInterval }
 
 	for _, name := range copies {
-		if _, start, _ := parseName(name, size); start < from && goesOn() {
+		if _, start, _ := parseName(name, size); !wanted(start) && goesOn() {
 			err = commands.run(ctx, "rm -f "+asideDir+"/"+name)
 		}
 		copied[name] = true
@@ -57,7 +58,7 @@ func setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN, seen *sight
 	for _, name := range slices.DeleteFunc(segments, func(name string) bool { return copied[name] }) {
 		timeline, start, _ := parseName(name, size)
 		inherited := seen.Primary && timeline < uint64(seen.Timeline) // so the server takes it to be archived
-		if start >= from && (start < needed || inherited) {
+		if wanted(start) && (start < needed || inherited) {
 			if !goesOn() {
 				needed = min(needed, start)
 			} else if err = commands.run(ctx, fmt.Sprintf(copyAside, asideDir, name)); err != nil {
@@ -65,7 +66,7 @@ func setAside(ctx context.Context, conn *pgx.Conn, keep cluster.LSN, seen *sight
 			}
 		}
 	}
-	return max(keep, needed), err
+	return needed, err
 }
 
 // dropAside is for a cluster that does not archive. The server must agree, since the watermark may be from before the primary kept count.

@@ -53,7 +53,7 @@ func (a *Agent) keepLog(ctx context.Context) {
 				conn, err = pgx.ConnectConfig(ctx, a.server.admin())
 			}
 			if conn != nil {
-				needed, asideErr := setAside(ctx, conn, w.Unarchived.Keep, seen)
+				needed, asideErr := setAside(ctx, conn, w.Unarchived, seen)
 				if _, err = conn.Exec(ctx, fmt.Sprintf(keepQuery, ownSlot, len(a.cfg.Nodes), needed)); err != nil {
 					release()
 				}

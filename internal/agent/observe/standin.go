@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/wait"
 )
 
@@ -25,7 +24,7 @@ const (
 
 func (a *Agent) standIn(ctx context.Context, n Node) {
 	for logged := ""; ctx.Err() == nil && n.Name != a.self.Name; wait.Sleep(ctx, archiveInterval) {
-		if keep, heard := a.backlogFor(n); keep == 0 || heard {
+		if u, heard := a.backlogFor(n); u.Keep == 0 || heard {
 			logged = ""
 		} else if err := a.keepLogOn(ctx, n); err != nil && ctx.Err() == nil {
 			if err.Error() != logged {
@@ -38,13 +37,13 @@ func (a *Agent) standIn(ctx context.Context, n Node) {
 }
 
 // backlogFor returns zero unless this agent reigns and the cluster archives.
-func (a *Agent) backlogFor(n Node) (keep cluster.LSN, heard bool) {
+func (a *Agent) backlogFor(n Node) (u unarchived, heard bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if _, heard = a.heard(n.Name); a.reign != nil {
-		keep = a.reign.watermark.Unarchived.Keep
+		u = a.reign.watermark.Unarchived
 	}
-	return keep, heard
+	return u, heard
 }
 
 func (a *Agent) keepLogOn(ctx context.Context, n Node) error {
@@ -61,11 +60,11 @@ func (a *Agent) keepLogOn(ctx context.Context, n Node) error {
 	defer conn.PgConn().Conn().Close()
 	for silentAt := time.Now(); time.Since(silentAt) < standInOverlap; wait.Sleep(ctx, keepInterval) {
 		limit.Reset(standInPatience)
-		keep, heard := a.backlogFor(n)
-		if keep == 0 {
+		u, heard := a.backlogFor(n)
+		if u.Keep == 0 {
 			break
 		}
-		needed, _ := setAside(ctx, conn, keep, &sighting{}) // the slot holds what could not be copied
+		needed, _ := setAside(ctx, conn, u, &sighting{}) // the slot holds what could not be copied
 		if _, err := conn.Exec(ctx, fmt.Sprintf(keepQuery, standInSlot, len(a.cfg.Nodes), needed)); err != nil {
 			return err
 		}

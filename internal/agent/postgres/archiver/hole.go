@@ -67,7 +67,7 @@ func (k *Keeper) describeHole() string {
 		return fmt.Sprintf("the archive lacks log up to %s that no server had, so a restore of an earlier backup ends there; "+
 			"take a new base backup, and if that is of a standby, delete %s", k.hole, k.DataPath(HoleFile))
 	case len(k.backlog.missing) > 0 && time.Since(k.backlog.since) > pgnode.Patience:
-		return fmt.Sprintf("the archive lacks %s, and no server that answers has it", k.backlog.missing[0].name)
+		return fmt.Sprintf("the archive lacks %s, and no server that answers has it", k.backlog.missing[0].Name)
 	}
 	return ""
 }

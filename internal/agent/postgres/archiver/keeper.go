@@ -282,7 +282,7 @@ func (k *Keeper) advanceMark(mark, flushed cluster.Position, a Settings) cluster
 	}
 	end := a.floor(flushed.LSN)
 	if missing := k.backlog.missing; len(missing) > 0 {
-		end = missing[0].start
+		end = missing[0].Start
 	}
 	for mark.LSN < end && k.isArchived(wal.ArchivedName(k.history, mark.LSN, a.SegmentSize)) {
 		mark.LSN += cluster.LSN(a.SegmentSize)
@@ -324,11 +324,11 @@ func (k *Keeper) takeOverArchive(flushed cluster.Position, a Settings) (cluster.
 	if reach := longestBacklog * cluster.LSN(a.SegmentSize); mark.LSN+reach < fork {
 		mark.LSN = fork - reach
 	}
-	owed, missing := map[string]bool{}, []segment{}
+	owed, missing := map[string]bool{}, []File{}
 	for at := mark.LSN; at < fork; at += cluster.LSN(a.SegmentSize) {
 		name := wal.ArchivedName(history, at, a.SegmentSize)
 		if owed[name] = true; !pgnode.Exists(k.DataPath("pg_wal", name)) {
-			missing = append(missing, segment{name, at, at + cluster.LSN(a.SegmentSize)})
+			missing = append(missing, File{name, at, at + cluster.LSN(a.SegmentSize)})
 		} else if distrust || k.mark.Epoch > 0 || !k.isArchived(name) { // but not what came with a copy
 			err = errors.Join(err, k.SetStatus(name, Ready))
 		}

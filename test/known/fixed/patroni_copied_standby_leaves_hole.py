@@ -3,8 +3,7 @@
 Steps: the archive is down while some log is written. A standby is copied anew, as by `patronictl reinit`, and Patroni switches over to it.
 The archive works again. With CONTROL=1 the standby is not copied.
 Expected: the archive gets the first segment of that time.
-Today: it gets only later ones.
-Cause: the new primary's agent reports the files that it lacks, and does not fetch them.
+Before: it got only later ones. The new primary's agent reported the files that it lacked, and did not fetch them.
 """
 
 import os
