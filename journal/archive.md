@@ -65,6 +65,7 @@ A command that fails just once, in the middle of that search, still ends it earl
 
 None of this applies. It takes renaming status files in a data directory that is Patroni's, before and after a promotion that the agent does not make, and a slot on each standby, where Patroni drops those that it does not know.
 SQL can create a `.ready` file with `COPY`, but one that the archive refuses as a duplicate would jam the archiver for good. So the agent [runs the command itself](bugs/archive-hole-under-patroni.md).
+A server that was copied anew [fetches the backlog](bugs/patroni-forgets-archive-hole.md) with the same code as Holdfast's own agents, but already as a standby.
 
 ## The cost
 

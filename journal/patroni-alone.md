@@ -21,6 +21,7 @@ Patroni 3.0.2, on PostgreSQL 15 and 18, twice each.
 | Keep the guards, and state the limits | | The cases stay open |
 
 **Decision.** The last. The three are in [the manual's limits](../docs/patroni.md#what-it-cannot-guard-against), and CI still runs them.
+The third has since [been fixed](bugs/patroni-forgets-archive-hole.md): it was no race, since the other servers still had the files.
 That page used to say that the agent only observes. It now lists what the agent changes, and by what means.
 
 **Not run.** Patroni 4 and 5.
