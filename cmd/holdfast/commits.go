@@ -117,6 +117,9 @@ func incompleteness(commits control.Commits) error {
 	if xids := commits.DisputedXIDs; len(xids) > 0 {
 		reasons = append(reasons, fmt.Sprintf("a role has logged a marker again, so no line can be given for the XIDs that begin with %v", xids[:min(shown, len(xids))]))
 	}
+	if xids := commits.UndatedXIDs; len(xids) > 0 {
+		reasons = append(reasons, fmt.Sprintf("a proxy of an earlier release does not date its markers, so a role may have copied those of the XIDs that begin with %v", xids[:min(shown, len(xids))]))
+	}
 	if !commits.LogStart.IsZero() {
 		reasons = append(reasons, "the log goes back only to "+commits.LogStart.UTC().Format(commitTime))
 	}

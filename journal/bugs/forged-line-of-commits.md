@@ -1,6 +1,6 @@
 # A role could put a line of `holdfast commits` in another client's name
 
-Status: partly fixed
+Status: fixed
 Cases: `forged_line_of_commits`, K33, `commits_believes_a_repeated_marker`
 
 **Found by** the developers, and reproduced by a model.
@@ -12,11 +12,11 @@ The agent goes by signed markers. If it has met an unsigned one for that proxy, 
 
 **Turned down.** To drop unsigned lines would hide the commits of a proxy of commit e453cbd. A longer token would cost log, and an older agent would misread its address.
 
-**Cost.** One SHA-256 for each commit. A token has 83 random bits in place of 128. For a proxy that has signed nothing, the command reads the whole log.
+**Cost.** One SHA-256 for each commit. A token had 83 random bits in place of 128, and has 48 beside its date. For a proxy that has signed nothing, the command reads the whole log.
 
 **A role's own token.** The signature cannot cover the XID, which the proxy does not know yet. So a token that comes twice, or a transaction with two clients, now [makes the list incomplete](../incomplete-commits.md).
 The second reading for unsigned lines went with that: their commits name no client.
 
-**Left.** An exact copy of a token whose own commit is older than the span, logged by a `DO` or `CALL`, gives a false line for that role's own connection, and moves the span. The command prints where the span begins.
+**A copy from before the span.** Logged by a `DO` or `CALL`, that still gave a false line for the role's own connection, and moved the span. A token is now [dated](../incomplete-commits.md#dated-tokens), and the command reads back to that date.
 
-**Tests.** The cases, and `TestCommitsFailsUnlessEachCommitIsAccountedFor` in `test/cli`.
+**Tests.** The cases, and `TestCommitsFailsUnlessEachCommitIsAccountedFor`, `TestCommitsBelievesNoCopyOfAMarker` and `TestAClientIsNotToldItsToken` in `test/cli`.

@@ -89,7 +89,9 @@ func TestCommitsLeavesOutNothingThatHasCommittedOrStillMay(t *testing.T) {
 		begin := func(pid uint32, work string) (*pgx.Conn, uint64) {
 			conn := testkit.Connect(t, c.PrimaryNode(t).DSN)
 			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: pid}.Append([]byte(strings.Repeat(fmt.Sprint(pid), control.SecretDigits)))
-			identity.Proxies().AuthorKey().Sign(token)
+			_, epoch, err := c.Primary(ctx)
+			testkit.Must(t, err)
+			identity.Proxies().AuthorKey().Sign(token, control.Position{Epoch: epoch, LSN: control.LSN(number(conn, "pg_current_wal_lsn() - '0/0'"))})
 			do(conn, fmt.Sprintf("begin; %s; select pg_logical_emit_message(true, 'holdfast', '%s ' || pg_current_xact_id())", work, token))
 			return conn, number(conn, "pg_current_xact_id()")
 		}

@@ -28,7 +28,7 @@ func TestCommitsFailsUnlessEachCommitIsAccountedFor(t *testing.T) {
 		forge := func(digit string, signed bool) string {
 			token := control.Author{Proxy: control.ProxyNumber("proxy1"), PID: 1}.Append([]byte(strings.Repeat(digit, control.SecretDigits)))
 			if signed {
-				identity.Proxies().AuthorKey().Sign(token)
+				identity.Proxies().AuthorKey().Sign(token, control.Position{})
 			}
 			return fmt.Sprintf("select pg_logical_emit_message(true, 'holdfast', '%s ' || pg_current_xact_id())", token)
 		}

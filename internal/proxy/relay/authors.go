@@ -3,6 +3,7 @@ package relay
 import (
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
 
@@ -13,13 +14,14 @@ func (s *Session) author() commit.Author {
 
 // appendToken gives the token of the session's commit.
 func (s *Session) appendToken(dst []byte) []byte {
-	return s.author().Sign(s.r.tokens.AppendSecret(dst, s.w.commit.Token))
+	return s.author().Sign(s.r.tokens.AppendSecret(dst, s.w.commit.Token), s.w.commit.From)
 }
 
 func (s *Session) namePreparer(stmts []effects.Statement) {
-	if w := s.w; commit.PreparesWrites(stmts, w.flags) && w.inBlock() && !s.class.db.Analyzer().Builtin() {
+	if r, w := s.r, s.w; commit.PreparesWrites(stmts, w.flags) && w.inBlock() && !s.class.db.Analyzer().Builtin() {
 		w.naming.Name()
-		s.run(commit.NamePreparer, exchange.Support, s.author().Blank())
+		from := control.Position{Epoch: r.view.Epoch, LSN: r.frontier.Latest.Safe}
+		s.run(commit.NamePreparer, exchange.Support, s.author().Sign(r.tokens.AppendSecret(nil, r.tokens.Number(0)), from))
 	}
 }
 

@@ -385,8 +385,10 @@ func (s *Session) sendMarker() {
 	token, marker := s.appendToken(make([]byte, 0, 72)), commit.Marker(s.w.flags, s.w.commit.Async)
 	if !s.w.commit.Async {
 		s.run(marker, exchange.Closing, token).readAs(exchange.MarkerWritten)
-		return
+	} else {
+		permit := commit.Permit(s.r.frontier.Latest.AsyncBelow)
+		s.run(marker, exchange.Closing, token, permit[:]).readAs(exchange.MarkerWritten)
 	}
-	permit := commit.Permit(s.r.frontier.Latest.AsyncBelow)
-	s.run(marker, exchange.Closing, token, permit[:]).readAs(exchange.MarkerWritten)
+	queue := &s.backend.queue
+	queue.At(queue.Len() - 3).readAs(exchange.MarkerBound) // its Execute and Close follow
 }

@@ -174,7 +174,7 @@ func (s *Session) notice(e *expect, msg []byte) {
 	case w.targets != nil && s.askedForSignal(msg):
 	case kind == failure.LastWords:
 		s.backend.warned = true
-	case e.role == exchange.Closing && kind != failure.AboutEnding:
+	case e.role == exchange.Closing && kind != failure.AboutEnding && !e.reads.MayQuoteToken():
 		if msg = w.triggers.Notice(msg); msg == nil {
 			return
 		} else if w.backendBlock.CommitsQuery() {
@@ -265,7 +265,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	} else if w.overran && w.backendBlock.CommitsQuery() {
 		w.out.DropTag()
 	}
-	if e.role == exchange.Support {
+	if e.role == exchange.Support || e.reads.MayQuoteToken() {
 		msg = wire.ReplaceField(msg, 'W', "") // the context can quote the parameters, and a census holds others' queries
 	}
 	if blame.Mistake && e.fx[0].Flags&effects.Opaque != 0 {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
+	"strings"
 )
 
 // AuthorKey signs the Author in a token, since any role can log what looks like a marker. All proxies of a cluster have the same.
@@ -12,11 +14,30 @@ type AuthorKey [16]byte
 // AuthorKey returns the key of the credential's cluster.
 func (c *Credential) AuthorKey() AuthorKey { return AuthorKey(derive(c.seed, "authors")) }
 
-// A signature takes the place of these digits of a token's secret. That leaves 83 bits to name the commit.
-const signatureStart, signatureEnd = 16, SecretDigits - 1
+// The last digits of an epoch, those of a position and a signature take the place of these digits of a token's secret. That leaves 48 bits of it.
+const epochDigit, positionStart, signatureStart, signatureEnd = 9, 10, 16, SecretDigits - 1
 
-// Sign changes a token that ends with its Author. It covers the digits that name the commit, so one token gives away no second.
-func (k AuthorKey) Sign(token []byte) { k.sign(token, token[:signatureStart]) }
+const (
+	digitBits    = 5
+	positionUnit = 8 // as records are aligned
+	// positionReach is how far a marker may be from its token's position: 8 GiB.
+	positionReach = positionUnit << (digitBits * (signatureStart - positionStart))
+)
+
+// Sign changes a token that ends with its Author, and dates it: its marker is to be logged in that epoch, and nowhere before that position.
+// So whoever meets a copy knows how far back the original can be. The signature covers the digits that name the commit, so one token gives away no second.
+func (k AuthorKey) Sign(token []byte, from Position) {
+	units := uint64(from.LSN / positionUnit)
+	token[epochDigit] = tokenAlphabet[from.Epoch%(1<<digitBits)]
+	for i, rest := signatureStart-1, units; i >= positionStart; i, rest = i-1, rest>>digitBits {
+		token[i] = tokenAlphabet[rest%(1<<digitBits)]
+	}
+	// The position's higher bits are signed too, in the room of its digits, which keeps all within one block of the hash.
+	var name CommitName
+	binary.BigEndian.PutUint64(name[signatureStart-8:], units)
+	copy(name[:positionStart], token)
+	k.sign(token, name[:])
+}
 
 func (k AuthorKey) sign(token, name []byte) {
 	var text [112]byte
@@ -44,13 +65,32 @@ func (k AuthorKey) Seal(database string, notifications []byte) []byte {
 	return mac.Sum(nil)[:size]
 }
 
-// Signed reports whether Sign has made the token.
-func (k AuthorKey) Signed(token string) bool {
+// Date is what a signature says of when a token was made. It is zero for a proxy of commit ea48181, and for a token that names only a client.
+type Date struct {
+	From  LSN
+	epoch byte
+}
+
+// InEpoch reports whether the token is of that epoch, as far as its last digit tells.
+func (d Date) InEpoch(epoch uint64) bool { return d.epoch == tokenAlphabet[epoch%(1<<digitBits)] }
+
+// Signed reports whether Sign has made the token, for a position that is within reach of a record which ends there.
+func (k AuthorKey) Signed(token string, end LSN) (Date, bool) {
 	if len(token) <= SecretDigits {
-		return false
+		return Date{}, false
 	}
-	signed, older := []byte(token), []byte(token)
-	k.Sign(signed)
-	k.sign(older, nil) // as a proxy of commit ea48181 does
-	return string(signed) == token || string(older) == token
+	var from LSN
+	if _, namesCommit := NameOf(token); namesCommit {
+		for _, digit := range []byte(token[positionStart:signatureStart]) {
+			from = from<<digitBits + LSN(strings.IndexByte(tokenAlphabet, digit))
+		}
+		from = end - (end-from*positionUnit)%positionReach
+	}
+	signed := []byte(token)
+	if k.Sign(signed, Position{Epoch: uint64(strings.IndexByte(tokenAlphabet, token[epochDigit])), LSN: from}); string(signed) == token {
+		return Date{from, token[epochDigit]}, true
+	}
+	signed = []byte(token)
+	k.sign(signed, nil) // as a proxy of commit ea48181 does
+	return Date{}, string(signed) == token
 }

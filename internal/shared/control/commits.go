@@ -52,6 +52,7 @@ type CommitsRequest struct {
 	Before time.Time     // later commits are passed over; zero is now
 	Span   time.Duration // how far to look back from the proxy's last commit
 	Key    *AuthorKey    `json:",omitempty"` // without it, every marker is believed
+	Epoch  uint64        `json:"-"`          // the agent's own
 }
 
 // Commits answers a CommitsRequest.
@@ -66,8 +67,10 @@ type Commits struct {
 	Unnamed int `json:"unnamed,omitempty"`
 	// UnnamedXIDs has the first MostUnnamed of them, in the form of a row's xmin.
 	UnnamedXIDs []uint32 `json:"unnamed_xids,omitempty"`
-	// DisputedXIDs has as many transactions, at most, that share a token or name two clients. They have no line.
+	// DisputedXIDs has as many transactions, at most, that share a token, have one of an earlier epoch or name two clients. They have no line.
 	DisputedXIDs []uint32 `json:"disputed_xids,omitempty"`
+	// UndatedXIDs has as many whose tokens have no Date, so that a copy would look the same. They keep their lines.
+	UndatedXIDs []uint32 `json:"undated_xids,omitempty"`
 }
 
 // MostUnnamed bounds Commits.UnnamedXIDs.

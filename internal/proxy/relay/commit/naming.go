@@ -9,7 +9,7 @@ import (
 
 // Work that commits with no marker names its client in the log all the same, for whoever must account for a lost proxy.
 
-// The statements that do so take an Author's blank token.
+// The statements that do so take a token: a preparer's is a commit's, and a caller's is blank.
 var (
 	NamePreparer = session.Own(probe.NamePreparer, exchange.OIDText)
 	NameCaller   = session.Own(probe.NameCaller, exchange.OIDText)

@@ -11,8 +11,8 @@ import (
 	"holdfast/internal/shared/control"
 )
 
-// Tokens names a relay's commits in the log. Any role can learn its own commits' tokens, and write
-// what looks like a marker. So they are enciphered numbers: no two are alike, and none gives away another.
+// Tokens names a relay's commits in the log. Any role can write what looks like a marker, and some can read
+// their own there. So they are enciphered numbers, of which none gives away another.
 type Tokens struct {
 	cipher cipher.Block
 	block  [aes.BlockSize]byte
@@ -55,17 +55,19 @@ type Author struct {
 	Address string
 }
 
-// Sign completes the token whose secret ends dst.
-func (a Author) Sign(dst []byte) []byte {
+// Sign completes the token whose secret ends dst. Its marker is nowhere before from.
+func (a Author) Sign(dst []byte, from control.Position) []byte {
 	var address netip.AddrPort
 	if a.Address != "" {
 		address, _ = netip.ParseAddrPort(a.Address) // zero unless it is one of TCP
 	}
 	start := len(dst) - control.SecretDigits
 	dst = control.Author{Proxy: a.Proxy, PID: a.PID, Address: address}.Append(dst)
-	a.Key.Sign(dst[start:])
+	a.Key.Sign(dst[start:], from)
 	return dst
 }
 
 // Blank returns a token that names the client, and no commit.
-func (a Author) Blank() []byte { return a.Sign(slices.Repeat([]byte{'A'}, control.SecretDigits)) }
+func (a Author) Blank() []byte {
+	return a.Sign(slices.Repeat([]byte{'A'}, control.SecretDigits), control.Position{})
+}

@@ -53,6 +53,7 @@ const (
 	StatementClosed
 	BlockOpened
 	Refusal // its error stands for the attempt's refusal
+	MarkerBound
 	MarkerWritten
 	TimeLimited
 	ParseSettings
@@ -75,3 +76,9 @@ const (
 	ReplicaPosition // on every message of a probe, whose number is in oid
 	TransactionOver // on the message whose ReadyForQuery follows a commit
 )
+
+// MayQuoteToken reports whether a notice or an error's context may have a marker's token. No client must learn one that way:
+// it may never reach the log, and a copy would then be taken for the original.
+func (r Reading) MayQuoteToken() bool {
+	return r == MarkerBound || r == MarkerWritten || r == PortalClosed
+}

@@ -52,7 +52,8 @@ const runningQuery = `select pg_size_bytes(current_setting('wal_segment_size')),
 const abortedQuery = `select case when $1::text::xid8 < pg_snapshot_xmax(pg_current_snapshot()) then coalesce(pg_xact_status($1::text::xid8) = 'aborted', true) else true end`
 
 // commitList is the state of a walk back through the log. A marker is logged when its commit begins, which may be long before
-// that ends. So the walk goes beyond the span, until each transaction of the span has shown its marker or is known to have none.
+// that ends. So the walk goes beyond the span, until each transaction of the span has shown its marker or is known to have none,
+// and until the claimBook is closed.
 type commitList struct {
 	control.CommitsRequest
 	control.Commits
@@ -62,19 +63,26 @@ type commitList struct {
 	sought   map[uint32]time.Time    // the transactions whose markers may be still to come, with the time of their commit if any
 	upkeep   map[uint32]bool         // whether one of those has so far only stored statistics or shortened a file
 	unnamed  map[uint32]time.Time    // those that have no marker
+	undated  map[uint32]time.Time    // those whose markers have no date
 	open     []control.Commit        // markers with no commit
 	claims   claimBook
 	analyses analysisBook
-	reached  time.Time // the time of the earliest commit so far
+	end      control.LSN // of the record at hand
+	reached  time.Time   // the time of the earliest commit so far
 }
 
-func (l *commitList) authorOf(token string) (control.Author, bool) {
-	author, known := control.AuthorOf(token)
-	return author, known && (l.Key == nil || l.Key.Signed(token))
+func (l *commitList) authorOf(token string) (author control.Author, date control.Date, known bool) {
+	if author, known = control.AuthorOf(token); known && l.Key != nil {
+		date, known = l.Key.Signed(token, l.end)
+	}
+	return author, date, known
 }
 
 func (l *commitList) pastSpan() bool { return l.reached.Before(l.Since) }
 func (l *commitList) settled() bool  { return l.pastSpan() && len(l.sought) == 0 }
+
+// whole reports whether the log before that position can change nothing.
+func (l *commitList) whole(from control.LSN) bool { return l.settled() && l.claims.closed(from) }
 
 func (l *commitList) tooLate(at time.Time) bool { return !l.Before.IsZero() && !at.Before(l.Before) }
 
@@ -86,18 +94,18 @@ func (s *Services) LastCommits(ctx context.Context, request control.CommitsReque
 		return control.Commits{}, err
 	}
 	l := &commitList{
-		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), claims: newClaimBook(), analyses: newAnalysisBook(),
+		CommitsRequest: request, proxy: control.ProxyNumber(request.Proxy), claims: newClaimBook(request.Epoch), analyses: newAnalysisBook(),
 		listed: map[control.Author]time.Time{}, callers: map[control.Author]bool{},
-		sought: map[uint32]time.Time{}, upkeep: map[uint32]bool{}, unnamed: map[uint32]time.Time{},
+		sought: map[uint32]time.Time{}, upkeep: map[uint32]bool{}, unnamed: map[uint32]time.Time{}, undated: map[uint32]time.Time{},
 	}
 	for _, xid := range running {
 		l.sought[xid] = time.Time{}
 	}
 	end, err := s.Barrier(ctx)
-	for before := end; err == nil && !l.settled(); {
+	for before := end; err == nil && !l.whole(before); {
 		from := (before - 1) - (before-1)%control.LSN(segment)
 		if end, err = l.read(ctx, s, from, before, end); from == 0 || sqlState(err) == undefinedFile {
-			if err = nil; !l.settled() {
+			if err = nil; !l.whole(before) {
 				l.LogStart = l.reached
 			}
 			break
@@ -124,10 +132,11 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 		return 0, err
 	}
 	var xid uint32
+	l.end = to
 	var at *time.Time
 	var kind, description string
 	rows, _ := tx.Query(ctx, segmentQuery, pgx.QueryExecModeExec, from.String(), to.String(), before.String(), markerDescription)
-	_, err = pgx.ForEachRow(rows, []any{&kind, &xid, &at, &description, (*uint64)(&to)}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&kind, &xid, &at, &description, (*uint64)(&l.end)}, func() error {
 		if kind == "commit" {
 			l.analyses.takeCommit(*at)
 		}
@@ -146,6 +155,7 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 			l.takeAnalysis(xid, description)
 		case kind == "fork":
 			l.analyses.forked = true
+			l.claims.fork(l.end)
 		case kind == "next":
 			l.settleFrom(xid)
 		case strings.Count(description, payloadDescription) != 1: // it has another prefix
@@ -161,7 +171,7 @@ func (l *commitList) read(ctx context.Context, s *Services, from, before, to con
 		}
 		return nil
 	})
-	return to, err
+	return l.end, err
 }
 
 // settleFrom ends the search for the transactions that had not begun when that xid was the next.
@@ -206,7 +216,7 @@ func (l *commitList) takeNote(description string) {
 		l.takeMarker(token, text, true)
 	}
 	token, is := strings.CutPrefix(start, probe.CallsRecord)
-	author, known := l.authorOf(token)
+	author, _, known := l.authorOf(token)
 	seconds, err := time.ParseDuration(text + "s")
 	at := time.Unix(0, int64(seconds))
 	if is && known && err == nil && author.Proxy == l.proxy && l.listed[author].IsZero() && !l.callers[author] && !l.tooLate(at) {
@@ -218,13 +228,18 @@ func (l *commitList) takeNote(description string) {
 // takeMarker also lists a prepared transaction that is still open, or has committed after its client's later ones.
 func (l *commitList) takeMarker(token, text string, prepared bool) {
 	top, _ := strconv.ParseUint(text, 10, 64)
-	author, known := l.authorOf(token)
+	author, date, known := l.authorOf(token)
 	if !known {
 		return
 	}
 	at, sought := l.sought[uint32(top)]
 	l.found(uint32(top))
-	l.claims.enter(uint32(top), token, author.Proxy == l.proxy)
+	if l.claims.compare(uint32(top), token, author.Proxy == l.proxy); sought || !l.pastSpan() {
+		l.claims.enter(uint32(top), token, date, author.Proxy == l.proxy)
+		if date.From == 0 && l.Key != nil && (!at.IsZero() || author.Proxy == l.proxy) {
+			l.undated[uint32(top)] = cmp.Or(at, l.reached)
+		}
+	}
 	later, listed := l.listed[author]
 	outdone := listed && (!prepared || !sought || !at.IsZero() && at.Before(later))
 	switch commit := (control.Commit{Address: author.Address, PID: author.PID, XID: top, Time: at}); {
@@ -261,6 +276,8 @@ func (l *commitList) finish(ctx context.Context, s *Services) (control.Commits, 
 	l.Last = slices.DeleteFunc(l.Last, func(c control.Commit) bool {
 		return c.Called && c.Time.Before(l.Since) || l.claims.disputed[uint32(c.XID)]
 	})
+	maps.DeleteFunc(l.undated, func(_ uint32, at time.Time) bool { return at.Before(l.Since) || l.tooLate(at) })
+	l.UndatedXIDs = firstXIDs(l.undated)
 	l.Unnamed, l.UnnamedXIDs, l.DisputedXIDs = len(l.unnamed), firstXIDs(l.unnamed), firstXIDs(l.claims.disputed)
 	return l.Commits, nil
 }

@@ -24,5 +24,6 @@ func (t *term) lastCommits(ctx context.Context, request control.CommitsRequest) 
 			return control.Commits{}, err
 		}
 	}
+	request.Epoch = t.epoch
 	return db.LastCommits(ctx, request)
 }
