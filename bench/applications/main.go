@@ -31,7 +31,7 @@ type options struct {
 	sources, tools, gitea string
 }
 
-var programs = slices.Concat([]program{redmine, gitea, miniflux, djangoAdmin, mediaWiki, river}, libraries)
+var programs = slices.Concat([]program{redmine, gitea, miniflux, djangoAdmin, mediaWiki, river, pgBoss, postGraphile}, libraries)
 
 var modes = map[string]func(*bench, context.Context) error{
 	"crash":      (*bench).crashes,

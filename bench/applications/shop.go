@@ -37,6 +37,17 @@ const (
 	accounts = 50                 // as in shop.sql
 )
 
+const (
+	shopStored = `
+		select token, concat_ws(' ', id, uuid, (extract(epoch from created_at) * 1000000)::bigint) from orders
+		union all select 'note of ' || token, note from orders
+		union all select name, id || ' ' || order_id from items
+		union all select name, id::text from tags`
+	shopBroken = `
+		select format('account %s counts %s orders, and has %s', a.id, orders_count, count(o.id))
+		from accounts a left join orders o on account_id = a.id group by a.id having orders_count <> count(o.id)`
+)
+
 func library(name, title string, argv func(*site) []string, schemas ...string) program {
 	return program{
 		name: name, title: title,
@@ -45,14 +56,7 @@ func library(name, title string, argv func(*site) []string, schemas ...string) p
 				return (&shopper{process: &process{ctx: ctx, site: s, argv: argv(s)}, ledger: s.ledger}).request, nil
 			}, s.createShop(ctx, schemas...)
 		},
-		stored: `
-			select token, concat_ws(' ', id, uuid, (extract(epoch from created_at) * 1000000)::bigint) from orders
-			union all select 'note of ' || token, note from orders
-			union all select name, id || ' ' || order_id from items
-			union all select name, id::text from tags`,
-		broken: `
-			select format('account %s counts %s orders, and has %s', a.id, orders_count, count(o.id))
-			from accounts a left join orders o on account_id = a.id group by a.id having orders_count <> count(o.id)`,
+		stored: shopStored, broken: shopBroken,
 	}
 }
 
