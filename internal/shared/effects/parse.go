@@ -2,7 +2,6 @@ package effects
 
 import (
 	"errors"
-	"regexp"
 	"runtime"
 
 	"holdfast/internal/shared/sqltext"
@@ -16,29 +15,6 @@ var parserSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 func takeParserSlot() (release func()) {
 	parserSlots <- struct{}{}
 	return func() { <-parserSlots }
-}
-
-// grammarVersion is the PostgreSQL version whose grammar the parser has.
-const grammarVersion = 17
-
-// newerSyntax turns what only PostgreSQL 18 accepts into older syntax with the
-// same effects. It works on canonical text, and only after the parser refused it.
-var newerSyntax = []struct {
-	pattern *regexp.Regexp
-	older   string
-}{
-	{regexp.MustCompile(` returning with \( [^()]*\) `), " returning "},
-	{regexp.MustCompile(`\) virtual `), ") "},
-	{regexp.MustCompile(`\) stored `), ") "},
-	{regexp.MustCompile(` generated always as \( `), " check ( "},
-	{regexp.MustCompile(` without overlaps \) `), " ) "},
-	{regexp.MustCompile(` , period (\S+|"[^"]*") \) `), " , $1 ) "},
-	{regexp.MustCompile(` alter constraint (\S+|"[^"]*") (no )?inherit `), " alter constraint $1 "},
-	{regexp.MustCompile(` not null no inherit `), " not null "},
-	{regexp.MustCompile(` (not )?enforced `), " "},
-	{regexp.MustCompile(` (\(|,|add) (constraint (?:\S+|"[^"]*") )?not null ("[^"]*"|\S+)`), " $1 ${2}check ( $3 )"},
-	{regexp.MustCompile(`^((?:vacuum|analyze|analyse) .*?)only `), "$1"},
-	{regexp.MustCompile(` on large objects `), " on tables "},
 }
 
 // maxTrees bounds the parse trees that one analysis keeps for reuse.
@@ -56,11 +32,9 @@ func (a *analysis) parse(src *source) *pg.Node {
 	if !a.hurried {
 		defer takeParserSlot()()
 	}
-	tree := parseOne(text)
-	if tree == nil && a.catalog.Server > grammarVersion {
-		if older := olderSyntax(text); older != text {
-			tree = parseOne(older)
-		}
+	tree, refusal := parseOne(text)
+	if a.catalog.Server > grammarVersion && refusal != nil {
+		tree = parseAsOlder(text, refusal)
 	}
 	if a.treeBytes += len(text); len(a.trees) < maxTrees && a.treeBytes < maxCanonical {
 		if a.trees == nil {
@@ -69,16 +43,6 @@ func (a *analysis) parse(src *source) *pg.Node {
 		a.trees[text] = tree
 	}
 	return tree
-}
-
-func olderSyntax(text string) string {
-	for _, syntax := range newerSyntax {
-		// Matches can share a space, and those take a second pass.
-		for range 2 {
-			text = syntax.pattern.ReplaceAllString(text, syntax.older)
-		}
-	}
-	return text
 }
 
 // ErrTooDeep says that a text nests too deeply for the parser.
@@ -102,12 +66,12 @@ func Parse(text string) (*pg.ParseResult, error) {
 	return pg.Parse(text)
 }
 
-func parseOne(text string) *pg.Node {
+func parseOne(text string) (*pg.Node, error) {
 	result, err := pg.Parse(text)
 	if err != nil || len(result.Stmts) != 1 {
-		return nil
+		return nil, err
 	}
-	return result.Stmts[0].Stmt
+	return result.Stmts[0].Stmt, nil
 }
 
 // NeedsQuotes reports whether the server quotes a name in lower case when it prints it.

@@ -73,7 +73,7 @@ func FuzzScannerAgainstParser(f *testing.F) {
 			if start := int(stmt.StmtLocation); spans[i].Start < start || stmt.StmtLen > 0 && spans[i].End > start+int(stmt.StmtLen) {
 				t.Fatalf("statement %d is at %v, and the parser has it at %d+%d", i, spans[i], start, stmt.StmtLen)
 			}
-			if src := newSource(s.Over(spans[i]), &catalog{}, nil); !src.broken && !src.tooLarge && parseOne(string(src.canonical)) == nil {
+			if src := newSource(s.Over(spans[i]), &catalog{}, nil); !src.broken && !src.tooLarge && treeOf(string(src.canonical)) == nil {
 				t.Fatalf("canonical form %q does not parse", src.canonical)
 			}
 		}
@@ -101,7 +101,7 @@ func checkStrings(t *testing.T, s sqltext.Scanner) {
 			token.Start++ // the parser makes a type name of the prefix
 		}
 		got = append(got, token.Start)
-		parsed := parseOne("select " + string(s.Bytes(token))).GetSelectStmt().GetTargetList()
+		parsed := treeOf("select " + string(s.Bytes(token))).GetSelectStmt().GetTargetList()
 		if value := s.Value(token); !strings.Contains(value, sqltext.Hole) && value != parsed[0].GetResTarget().Val.GetAConst().GetSval().GetSval() {
 			t.Fatalf("%s was read as %q", s.Bytes(token), value)
 		}
@@ -160,4 +160,9 @@ func checkKey(t *testing.T, s sqltext.Scanner) {
 	if want = append(want, s.Text[copied:]...); ok != (token.Kind == sqltext.End) || ok && string(got) != string(want) {
 		t.Fatalf("%q has the key %q (%t), want %q", s.Text, got, ok, want)
 	}
+}
+
+func treeOf(text string) *pg.Node {
+	tree, _ := parseOne(text)
+	return tree
 }
