@@ -12,8 +12,8 @@ import (
 
 // leaningOfConflicts is that of the rows which an INSERT may pass over or update, without its reply telling which.
 func (w *walker) leaningOfConflicts(n *pg.InsertStmt, nested bool) (l leaning) {
-	rows, skips := n.SelectStmt.GetSelectStmt().GetValuesLists(), n.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING
-	oneRow := !nested && (n.SelectStmt == nil || len(rows) == 1 && !contains(rows, w.mayReturnSet))
+	skips := n.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING
+	oneRow := !nested && n.OnConflictClause != nil && w.proposesOneAtMost(n)
 	switch {
 	case n.OnConflictClause == nil, oneRow && skips:
 		return l

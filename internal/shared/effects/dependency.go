@@ -122,7 +122,7 @@ func (w *walker) noteDependency(tree *pg.Node) {
 		w.lean(w.leaning(true, n.CopyStmt.Query, n.CopyStmt.WhereClause))
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
 		*pg.Node_ExecuteStmt, *pg.Node_CallStmt, *pg.Node_ReturnStmt, *pg.Node_ExplainStmt, *pg.Node_CreateTableAsStmt:
-		if contains([]*pg.Node{tree}, w.convertsClock) {
+		if tree = w.pulledUp(tree); contains([]*pg.Node{tree}, w.convertsClock) {
 			w.use(disguisesFresh)
 		}
 		l := w.leaningOfQuery(tree)

@@ -72,6 +72,8 @@ var dependencies = map[Dependency]string{
 		lock jobs nowait
 		select pg_try_advisory_xact_lock(1)
 		insert into parts values (1) on conflict do nothing
+		insert into parts select $1, 2 on conflict do nothing
+		insert into jobs (state, due) select state, due + '1s' from (select $1 as state, now() as due) j on conflict do nothing
 		update jobs set id = 2 where id = 1 and exists (select from heap)
 		declare c cursor for select generate_series(1, 3)
 		select set_config('app.tenant', $1, true)
@@ -158,6 +160,10 @@ var dependencies = map[Dependency]string{
 		select pay(1)
 		with x as (insert into parts values (1) on conflict do nothing) insert into heap values (1)
 		insert into parts values (1), (2) on conflict do nothing
+		insert into parts select unnest($1::int[]) on conflict do nothing
+		insert into parts select n from (select generate_series(1, 2) as n) j on conflict do nothing
+		insert into jobs (tries, due) select v, j.due from (select $1 as id, now() as due) j join parts p on j.id = p.id on conflict do nothing
+		insert into jobs (tries, due) select v, at from (select v, now() as at from heap) j
 		insert into parts values (1), (2), (3), (4), (5), (6), (7), (8), (9) on conflict do nothing
 		update jobs set id = 99 where id = (select min(id) from jobs) returning id
 		update heap set id = 99 where id = (select min(id) from heap) returning *
@@ -177,6 +183,20 @@ var dependencies = map[Dependency]string{
 		delete from heap where random() < 0.5
 		delete from heap where current of c
 		delete from late
+		insert into heap select id from (select now() as at) j join jobs on due < j.at
+		insert into heap select id from (select now() as at) j, jobs where due < at
+		insert into heap select id from (select now() as due) j join jobs using (due)
+		insert into heap select id from (select now() as due) j natural join jobs
+		insert into heap select id from (select now() as at) j (t), jobs where due < t
+		insert into heap select id from (select now() as at) j, jobs where state < j::text
+		insert into heap select id from (select now() as at) j, jobs where state < j.concat
+		insert into heap select id from (select now() as at) j, lateral (select id from jobs where due < at) l
+		insert into heap select (select count(*) from jobs where due < at) from (select now() as at) j
+		insert into heap select case when at > due then 1 end from (select now() as at) j, jobs
+		insert into heap select v from (select case when now() > due then 1 end as v from jobs) j
+		insert into heap select id from (select id, random() as r from jobs order by 2 limit 1) j
+		insert into heap select id from (select generate_series(due, now(), '1 day') as d, id from jobs) j
+		insert into parts select n from (select (random() * v)::int as n from heap) j on conflict do nothing
 		delete from jobs where due < stamp_now()
 		insert into heap select id from jobs where due > current_date
 		insert into heap select id from first_job

@@ -85,6 +85,11 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	with counters as (select 1), c as (delete from counters where id = 1) select 1 -> counters+
 	insert into parts values (1), (2) on conflict do nothing -> parts-
 	select ensure(1) -> parts-
+	insert into parts select j.id, c.n from (select $1 as id, $2 as c, now() as at) j join counters c on j.c = c.id on conflict do nothing -> counters
+	insert into parts select id, n from counters where id = $1 on conflict do nothing -> counters
+	insert into parts select j.id, c.n from (select $1 as id) j join counters c on j.id = c.n on conflict do nothing -> counters parts-
+	insert into parts select j.id, c.n from (select $1 as id) j right join counters c on j.id = c.id on conflict do nothing -> counters parts-
+	insert into parts select a.id, b.n from counters a join counters b on a.id = b.id on conflict do nothing -> counters parts-
 	with r as (select unnest($1::int[]) id) insert into jobs (id, due) select id, now() from r on conflict (id) do update set state = jobs.state returning id -> own
 	with v (id) as (values (1)) update jobs set tries = tries + 1 from v where jobs.id = v.id -> own
 	with jobs as (select id from jobs) insert into heap select id from jobs -> jobs
