@@ -1,11 +1,43 @@
 # A change that is undone under a statement
 
-Status: open. Case: `change_undone_under_a_statement`.
+Status: fixed for DDL that is announced (`change_undone_under_a_statement`). Open for a definition that nobody announces or reads (`unannounced_change_undone_at_once`).
 
-A function is replaced, and put back, while one statement runs on the primary. If the statement calls the definition between the two,
-and that makes a setting, the session silently lacks the setting afterwards. PostgreSQL alone keeps it. It was found in a race of short
-reads with DDL that flipped a definition, and ea48181 has it too.
+A function was replaced, and put back, while one statement ran on the primary. If the statement called the definition between the two,
+the session silently lacked the setting, lock or temporary table that it made. It was found in a race of short reads with DDL that flipped a definition, and ea48181 has it too.
 
-By reading, `judgedAgain` compares the statement's first analysis with that of the newest catalog. They are equal, so nothing is read back.
+**Cause.** `judgedAgain` compared the statement's first analysis with that of the newest catalog. They were equal, so nothing was read back.
 
-No fix has been tried. One to try: if an object that the statement uses has been changed twice within the attempt, read the backend back as after free text.
+**Fix.** A statement is judged by each state of the catalog since it was sent, and is taken to have done what any of them says. So is a commit whose backend was lost.
+
+| Part | Why |
+|---|---|
+| A proxy keeps up to 256 states, for as long as a running statement is older than they are | One that has outlived more, and whose objects have changed, is taken to have done anything |
+| An earlier state is analysed apart from the caches | They give an old analyzer the answers of a later one |
+| A changed function counts even if the statement no longer reaches it | The old body of its caller may still have been running. This was a second form: replace `f` so that it does not call `g`, then `g` |
+| Before a change may commit, the agent reads what the other announced changes have come to | It reads a direct change in the background, and the next could have hidden it |
+
+A statement that meets no change pays for one more slice in its attempt. The counts of `test/cost` are the same.
+
+The first idea was to read the backend back whenever a stamp had moved. That cannot find a custom setting, since no view lists those, and only the lost definition has its name.
+
+## A change that nobody announces
+
+Without the event trigger, a definition can come and go between two readings of the agent's. A function's unit has its row's `xmin`, so the proxy does learn that the
+function was written, though not how often or to what. A direct `GRANT` on it, which the trigger lets pass, looks the same.
+
+Nine sessions called a function for 4 s while it was changed up to ten times a second: PostgreSQL 18, single runs on a busy machine, so only the counts mean anything. None got an error.
+
+| A statement that meets such a change | Newly pinned by `GRANT` | By a replacement with no trigger | Result |
+|---|---|---|---|
+| **Goes by the states that were read** | 0 | 0 | It loses what the unread definition left |
+| [Has its backend read back](../../experiments/unread-definitions) | 0 | 0 | The case passes: it keeps settings, advisory locks and temporary tables, though not a seed. But its later reads of an unset custom setting get 55000 |
+| [Is taken to have done anything](../../experiments/unread-definitions) | 9 | 9 | It keeps its backend for good |
+
+The second broke the simulation's promises. In the scene "a function comes to take a lock, and nobody is told", a plain read of `app.tenant` got 55000 22 times.
+So one `GRANT` could fail the row security of sessions that had done nothing unusual. With the third, one deployment pins every caller of a busy function, which can use up the pool.
+Not tried: reading back all but the custom settings, or counting a function's commits in the log, so that a single change is known to be the only one.
+
+What is left needs a definition that stands only between two readings, in a database without the trigger, or on a proxy that cannot reach the agent.
+By reading, a view, default or trigger that is put back in that time leaves its unit as it was, so neither attempt would notice it.
+
+Also by reading: a worker that inherits a commit from a dead one judges it by the newest catalog alone, and a table that only a replaced body uses is not followed as its functions are.

@@ -67,6 +67,20 @@ func (db *database) Fetched(before *effects.Analyzer, c control.Catalog) {
 	db.r.touchCommits()
 }
 
+// OldestJudged is asked only for a while after a change.
+func (db *database) OldestJudged() effects.Version {
+	oldest := db.Analyzer().Version()
+	for _, s := range db.r.sessions {
+		if s.w != nil && s.class.db == db {
+			oldest = s.w.judgement.Oldest(oldest)
+		}
+		if s.unjudged != nil && s.class.db == db {
+			oldest = s.unjudged.Oldest(oldest)
+		}
+	}
+	return oldest
+}
+
 // Unwatched has each backend's statements wait for a refresh.
 func (db *database) Unwatched(refresh schemawatch.Refresh) {
 	for _, b := range db.r.backends {

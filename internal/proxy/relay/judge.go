@@ -28,21 +28,38 @@ func analyzeAs(s *Session, text []byte, lexing effects.Lexing) *effects.Query {
 	if done := &w.analyzed; done.analyzer == a && done.lexing == lexing && bytes.Equal(done.text, text) && !s.steeredFrom(done.query, text) {
 		return done.query
 	}
+	s.analyzeOffLoop(a, text, lexing)
+	return nil
+}
+
+// analyzeBy is analyze for one that may be of another state of the catalog.
+func (s *Session) analyzeBy(a *effects.Analyzer, text []byte) *effects.Query {
+	switch done := &s.w.analyzed; a {
+	case s.class.db.Analyzer():
+		return s.analyze(text)
+	case done.analyzer: // which is for this text alone
+		return done.query
+	}
+	s.analyzeOffLoop(a, text, lexingOf(s))
+	return nil
+}
+
+// analyzeOffLoop parks the session until the result is in its work.
+func (s *Session) analyzeOffLoop(a *effects.Analyzer, text []byte, lexing effects.Lexing) {
 	waiting := s.park(flow.ForParser)
 	if !s.w.staysPut(text) {
 		text = bytes.Clone(text)
 	}
-	s.r.world.Analyze(s.class.db.Analyzer().Along(s.sight()), text, lexing, func(q *effects.Query) {
+	s.r.world.Analyze(a.Along(s.sight()), text, lexing, func(q *effects.Query) {
 		switch {
 		case !waiting.valid():
 		case q == nil:
 			s.endAfterPanic(s.backend)
 		default:
-			w.analyzed = analysis{a, text, lexing, q}
+			s.w.analyzed = analysis{a, text, lexing, q}
 			waiting.wake()
 		}
 	})
-	return nil
 }
 
 // analysis is the result for a costly text, which the cache need not have kept.
@@ -147,8 +164,9 @@ func (s *Session) judgedAgain() bool {
 		return false
 	}
 	if on := j.FirstOutdated(db.Copy, early, s.steeredFrom); on != nil {
-		q := s.analyze(on.Text())
-		if q == nil || !s.misjudged(on.Replace(q, db.Copy), q) {
+		by := on.Next(db.Copy)
+		q := s.analyzeBy(by, on.Text())
+		if q == nil || !s.misjudged(on.Replace(q, by), q) {
 			return false
 		}
 		return s.judgedAgain() // it may rest on other names now

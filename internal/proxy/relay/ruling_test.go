@@ -36,7 +36,7 @@ func TestASuccessorDoesNotRepeatAReadThatMayHaveRunANewDefinition(t *testing.T) 
 		c.s.Receive(request)
 		w.playUntil(func() bool { return c.s.w.history.Unmarked() })
 		db := c.s.class.db
-		c.s.w.judgement.Relied()[0].Replace(db.Analyzer().Analyze([]byte("select f()"), effects.Lexing{}), db.Copy)
+		c.s.w.judgement.Relied()[0].Replace(db.Analyzer().Analyze([]byte("select f()"), effects.Lexing{}), db.Analyzer())
 		*db.Changing() = effects.Changes{All: true}
 		c.checkpoint()
 		*db.Changing() = effects.Changes{}

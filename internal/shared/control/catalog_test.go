@@ -79,6 +79,26 @@ func TestASchemaChangeThroughNoProxyIsNoticed(t *testing.T) {
 	})
 }
 
+// The first has committed, and its end has yet to be told.
+func TestAChangeIsReadBeforeTheNextMayCommit(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 18, 10)
+	p, admin, ctx := startStandIn(t, h.cfg, "p"), h.backend(t), testkit.Context(t)
+	admin.run(t, "set holdfast.node = none; create table t (n int);"+reader)
+	c := catalogOf{Client: p.Client}
+	c.writes(t, "select f()")
+	change := control.SchemaChange{Database: "app", ID: "first", Changes: effects.Changes{Names: []string{"f"}}}
+	for i, definition := range []string{writer, reader, writer, reader} {
+		change.ID = "first"
+		testkit.Must(t, p.Announce(ctx, change))
+		admin.run(t, definition)
+		change.ID = "second"
+		if testkit.Must(t, p.Announce(ctx, change)); c.writes(t, "select f()") != (definition == writer) {
+			t.Fatalf("definition %d could be replaced before any proxy has had it", i)
+		}
+	}
+}
+
 // None of these changes leaves a new row among the tables or functions.
 func TestALookVouchesOnlyForWhatItHasRead(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {

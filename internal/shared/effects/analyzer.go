@@ -140,7 +140,7 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool, seeker Seek
 	var rests *basis
 	if query.Statements = plainSavepoint(s); query.Statements != nil {
 		rests = newAnalysis(a.catalog).basis()
-	} else if query.Statements, rests = a.catalog.plainSelect(s, hurried); query.Statements == nil {
+	} else if query.Statements, rests = a.catalog.plainSelect(s, hurried); query.Statements == nil || a.catalog.apart.adds() {
 		var reads []int
 		shared := newAnalysis(a.catalog)
 		if shared.hurried, shared.cache = hurried, &a.cache; hurried {
@@ -225,6 +225,7 @@ func (a *analysis) parsedStatement(s sqltext.Scanner, reads *[]int) (_ Statement
 	if !w.run(newSource(s, a.catalog, reads)) {
 		return Statement{}, false
 	}
+	w.addApart()
 	st := w.finish()
 	st.Frees = freedBy(&st, s)
 	return st, true

@@ -19,6 +19,8 @@ type catalog struct {
 	history *history
 	serial  uint32
 	sight   *sight // nil but in a copy that one analysis has to itself
+	apart   *apart // likewise
+	revised *revised
 
 	storageSerial uint32 // of the last revision that changed a table's storage
 
@@ -121,7 +123,9 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 		next.serial = c.serial
 		return &next, nil
 	}
+	next.revised = &revised{}
 	r.finish()
+	next.revised.names, next.revised.everything = sortedOnce(next.revised.names), c.history.everything.Load() == next.serial
 	return &next, nil
 }
 
@@ -337,7 +341,7 @@ func indexOf(objects []object) map[string][]object {
 
 // emptyCatalog starts a history.
 func emptyCatalog() *catalog {
-	c := &catalog{history: &history{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}, setters: map[string]int{}, changers: SpeltChanges{}}
+	c := &catalog{history: &history{}, revised: &revised{}, telling: map[string]bool{}, getters: map[string]int{}, readers: map[string]int{}, setters: map[string]int{}, changers: SpeltChanges{}}
 	for name := range argumentsMatter {
 		c.telling[name] = true
 	}

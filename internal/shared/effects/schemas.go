@@ -94,6 +94,7 @@ func (p *placedStamps) at(name uint64, schema string) *atomic.Uint32 {
 
 // stamp notes a change under a name to a unit of the old catalog's, or of the new one's.
 func (r *revision) stamp(name string, u *unit) {
+	r.revised.names = append(r.revised.names, name)
 	r.history.stamp(name).Store(r.serial)
 	r.history.placed.at(xxh3.HashString(name), r.placeOf(u)).Store(r.serial)
 }

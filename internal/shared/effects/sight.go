@@ -414,6 +414,10 @@ func (c *catalog) seen(n *named) *named {
 
 // analysed returns where the analysis of a node's code is kept.
 func (c *catalog) analysed(n *node) *analysedCode {
+	if c.sight == nil && c.apart != nil {
+		own, _ := c.apart.code.LoadOrStore(n, &analysedCode{})
+		return own.(*analysedCode)
+	}
 	if c.sight == nil {
 		return &n.analysed
 	}

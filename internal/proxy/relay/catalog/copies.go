@@ -152,6 +152,7 @@ func (all *Copies) Tend() {
 		if db.loaded {
 			db.FollowReplicas(all.frontier)
 			db.noteWatched()
+			db.prunePast()
 		}
 	}
 	all.renewAnnouncements()

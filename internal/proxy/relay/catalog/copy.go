@@ -27,6 +27,8 @@ type Users interface {
 	Unwatched(refresh schemawatch.Refresh)
 	// Gone says that the database has been dropped, or takes no connections.
 	Gone()
+	// OldestJudged returns the earliest version that a statement has yet to be judged again from, or the present one.
+	OldestJudged() effects.Version
 }
 
 // Copy is what a proxy knows of one database's catalog.
@@ -40,6 +42,7 @@ type Copy struct {
 	watched  ddlWatch
 	changing effects.Changes
 	coming   effects.Changes
+	past     past
 
 	generation uint64        // zero until it has been fetched in this epoch
 	grace      time.Duration // until when it may be used although the frontier has a later one
@@ -174,7 +177,9 @@ func (db *Copy) Take(a *effects.Analyzer, c control.Catalog) {
 		db.changes++
 	}
 	if first {
-		db.replicas.Have, before = db.state(), nil
+		db.replicas.Have, db.past, before = db.state(), past{}, nil
+	} else if before.Version() != a.Version() {
+		db.past.add(before)
 	}
 	db.users.Fetched(before, c)
 	db.all.proxy.AskFrontier() // the agent waits to hear the generation quoted

@@ -18,17 +18,21 @@ func (j *Attempt) FirstOutdated(db *catalog.Copy, early bool, steered func(*effe
 	for i, version := 0, db.Analyzer().Version(); i < len(j.relied); i++ {
 		on := &j.relied[i]
 		// A cursor's code, or a deferred trigger, goes by the path of a later moment.
-		if steered(on.query, on.text) && on.query.RunsCode() || on.version != version && on.Changed(db) {
+		if steered(on.query, on.text) && on.query.RunsCode() || on.underWay(db) || on.version != version && on.Changed(db) {
 			return on
 		}
-		on.version, on.fresh = version, on.fresh && early
+		on.passage, on.fresh = passageAt(on.query, db), on.fresh && early
 	}
 	return nil
 }
 
-// Replace takes the new analysis for that one, and returns the old.
-func (on *Relied) Replace(q *effects.Query, db *catalog.Copy) (was Relied) {
-	was, *on = *on, Relied{query: q, text: on.text, seeker: on.seeker, version: db.Analyzer().Version(), fresh: on.fresh}
+// Next returns the analyzer that that one must be judged by.
+func (on *Relied) Next(db *catalog.Copy) *effects.Analyzer { return on.next(db) }
+
+// Replace takes its analysis, and returns the old one.
+func (on *Relied) Replace(q *effects.Query, by *effects.Analyzer) (was Relied) {
+	was, on.query, on.late = *on, q, nil
+	on.take(q, by)
 	return was
 }
 

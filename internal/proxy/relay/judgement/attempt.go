@@ -47,14 +47,13 @@ type Attempt struct {
 
 // Relied is an analysis on which an attempt rests.
 type Relied struct {
-	query   *effects.Query
-	text    []byte
-	seeker  effects.Seeker // nil once its session may have gone on to other search paths
-	version effects.Version
-	fresh   bool // it has been sent since it was last judged again
+	query  *effects.Query
+	text   []byte
+	seeker effects.Seeker // nil once its session may have gone on to other search paths
+	fresh  bool           // it has been sent since it was last judged again
+	passage
 
-	now   *effects.Query // see FirstUnanalysed
-	nowAt effects.Version
+	late *lateFinding // see FirstUnanalysed
 }
 
 const mostRelied = 1024
@@ -65,7 +64,7 @@ func (j *Attempt) rely(on Relied, started, forgets bool) {
 	for i := max(0, len(j.relied)-searched); i < len(j.relied); i++ {
 		if j.relied[i].query == on.query {
 			if j.relied[i].text, j.relied[i].fresh = on.text, true; !started {
-				j.relied[i].version = on.version
+				j.relied[i].passage = on.passage
 			}
 			return
 		}

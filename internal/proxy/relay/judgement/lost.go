@@ -54,13 +54,34 @@ func (l *Lost) Detach() {
 // Refresh returns the one that it must be judged by.
 func (l *Lost) Refresh() schemawatch.Refresh { return l.look }
 
-// FirstUnanalysed notes what each changed text does by now. It returns the index of the first for which that takes time to find out, or -1.
+// lateFinding is what the states of the catalog have added to a lost text.
+type lateFinding struct {
+	passage
+	more []effects.Statement
+}
+
+func (on *Relied) takeLate(q *effects.Query, by *effects.Analyzer) {
+	on.late.take(q, by)
+	on.late.more = append(on.late.more, MoreThan(on.query, q)...)
+}
+
+// FirstUnanalysed notes what each changed text may have done. It returns the index of the first for which that takes time to find out, or -1.
 func (l *Lost) FirstUnanalysed(db *catalog.Copy) int {
 	for i, a := 0, db.Analyzer(); i < len(l.relied); i++ {
-		if on := &l.relied[i]; on.Changed(db) && (on.now == nil || a.ChangedSince(on.now, on.nowAt)) {
-			if on.now, on.nowAt = a.Along(l.sight).Quick(on.text, l.lexing), a.Version(); on.now == nil {
+		on := &l.relied[i]
+		if on.late == nil && (on.underWay(db) || on.Changed(db)) {
+			on.late = &lateFinding{passage: on.passage}
+			on.late.begun = true
+		}
+		for on.late != nil && on.late.underWay(db) {
+			if on.late.next(db) != a {
 				return i
 			}
+			q := a.Along(l.sight).Quick(on.text, l.lexing)
+			if q == nil {
+				return i
+			}
+			on.takeLate(q, a)
 		}
 	}
 	return -1
@@ -74,9 +95,14 @@ type Parser interface {
 // Analyze has the text with that index analysed. The result is kept if wanted, which is told whether there is one, says so. Then done follows.
 func (l *Lost) Analyze(i int, db *catalog.Copy, by Parser, wanted func(analysed bool) bool, done func()) {
 	on, a := &l.relied[i], db.Analyzer()
+	if on.late == nil { // it is inherited, and this worker has none of the states that it met
+		on.late = &lateFinding{passage: passageAt(on.query, db)}
+	} else {
+		a = on.late.next(db)
+	}
 	by.Analyze(a.Along(l.sight), bytes.Clone(on.text), l.lexing, func(q *effects.Query) {
 		if wanted(q != nil) {
-			on.now, on.nowAt = q, a.Version()
+			on.takeLate(q, a)
 			done()
 		}
 	})
@@ -86,10 +112,10 @@ func (l *Lost) Analyze(i int, db *catalog.Copy, by Parser, wanted func(analysed 
 // It calls ran for each statement that may have done more than was thought.
 func (l *Lost) LeftState(ran func(*effects.Statement)) bool {
 	for _, on := range l.relied {
-		if on.now == nil {
+		if on.late == nil {
 			continue
 		}
-		for _, st := range MoreThan(on.query, on.now) {
+		for _, st := range on.late.more {
 			if st.Flags&(effects.Acquires|effects.Opaque) != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local }) {
 				return true
 			}

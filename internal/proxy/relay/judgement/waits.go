@@ -38,7 +38,7 @@ func (j *Attempt) Weigh(q *effects.Query, text []byte, seeker effects.Seeker, db
 	if !q.UsesCatalog() || !db.Loaded() {
 		return false
 	}
-	j.rely(Relied{query: q, text: text, seeker: seeker, version: db.Analyzer().Version(), fresh: true}, at.Started, at.Forgets)
+	j.rely(Relied{query: q, text: text, seeker: seeker, passage: passageAt(q, db), fresh: true}, at.Started, at.Forgets)
 	uses := db.Analyzer().Footprint(q, text, seeker)
 	if !at.Shared && uses.Meets(db.Coming()) {
 		if j.stale = true; !at.Surveyed {

@@ -62,9 +62,12 @@ func (t *term) catalogNews(_ context.Context, have map[string]uint64) (control.C
 func (t *term) announceChange(ctx context.Context, change control.SchemaChange) (none struct{}, err error) {
 	w, began := t.catalogs.watch(change.Database), time.Now()
 	var generation uint64
-	if !change.Over {
-		generation = w.begin(change)
-	} else if generation, err = w.end(ctx, change); err != nil {
+	if change.Over {
+		generation, err = w.end(ctx, change)
+	} else if generation = w.begin(change); !change.Early {
+		generation, err = w.readOthers(ctx, change.ID)
+	}
+	if err != nil {
 		return none, err
 	}
 	generation = max(generation, t.catalogs.announceElsewhere(ctx, change))

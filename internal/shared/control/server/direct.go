@@ -119,7 +119,11 @@ func (c *catalogs) announceDirectDDL(db Triggered) {
 	for pause := time.Duration(0); wait.Sleep(t.ctx, pause) == nil; pause = pollInterval {
 		missed := true // whatever was said while nobody watched
 		err := db.WatchDDL(t.ctx, func(open []DirectDDL) error {
-			generation := c.followDirectDDL(open, missed)
+			var generation uint64
+			for id, w := range c.followDirectDDL(open, missed) {
+				read, _ := w.readOthers(t.ctx, id) // a catalog that cannot be read must not hold all DDL up
+				generation = max(generation, read)
+			}
 			missed = false
 			return waitUntil(t.ctx, func() bool { return generation == 0 || t.frontier.allKnow(generation) })
 		})
@@ -127,12 +131,12 @@ func (c *catalogs) announceDirectDDL(db Triggered) {
 	}
 }
 
-// followDirectDDL begins, renews and ends the announcements. It returns the generation that those who wait need, or zero.
-func (c *catalogs) followDirectDDL(open []DirectDDL, missed bool) (generation uint64) {
+// followDirectDDL begins, renews and ends the announcements. It returns the watches of those that wait, by their IDs.
+func (c *catalogs) followDirectDDL(open []DirectDDL, missed bool) map[string]*watch {
 	const mostObjects = 1024
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	over := c.direct
+	over, waiting := c.direct, map[string]*watch{}
 	c.direct = make(map[directKey]directChange, len(open))
 	for _, ddl := range open {
 		key := directKey{ddl.Database, ddl.XID}
@@ -147,8 +151,8 @@ func (c *catalogs) followDirectDDL(open []DirectDDL, missed bool) (generation ui
 		}
 		c.direct[key] = change
 		if w := c.watches[ddl.Database]; w != nil {
-			if at := w.announce(change.in(w)); ddl.Waits {
-				generation = max(generation, at)
+			if w.announce(change.in(w)); ddl.Waits {
+				waiting[change.ID] = w
 			}
 		}
 	}
@@ -159,7 +163,7 @@ func (c *catalogs) followDirectDDL(open []DirectDDL, missed bool) (generation ui
 			}
 		}
 	}
-	return generation
+	return waiting
 }
 
 // in adds the objects' old names.

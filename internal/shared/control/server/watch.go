@@ -163,6 +163,24 @@ func (w *watch) announce(change control.SchemaChange) uint64 {
 	return w.changedAt
 }
 
+// readOthers comes between an announcement and its commit. It reads what the other announced changes have come to, since
+// this one may replace a definition that has just committed, and that a statement has run. It returns the generation that has that.
+func (w *watch) readOthers(ctx context.Context, id string) (uint64, error) {
+	var others effects.Changes
+	w.mu.Lock()
+	for _, a := range w.announced {
+		if a.ID != id && !a.Early {
+			others = others.Add(a.Changes)
+		}
+	}
+	w.mu.Unlock()
+	if others.Empty() {
+		return w.generation(), nil
+	}
+	looked, err := w.look(ctx, control.Look{At: others})
+	return looked.Generation, err
+}
+
 // end raises the generation even if the store stays as it is: a new column need not show there.
 func (w *watch) end(ctx context.Context, change control.SchemaChange) (uint64, error) {
 	if _, err := w.look(ctx, control.Look{At: change.Changes}); err != nil {
