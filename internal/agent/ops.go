@@ -75,10 +75,12 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 	case cluster.OpFetch:
 		a.fetch(ctx, op)
 	case cluster.OpPromote:
+		if r.Err = a.fetchShelves(ctx); r.Err != nil {
+			break
+		}
 		if isHeir {
 			heir.Inherit(op.Overrides)
 		}
-		a.fetchShelves(ctx)
 		a.control.HoldWorkers()
 		a.control.AwaitPlaces(ctx)
 		r.History, r.Err = a.engine.Promote(ctx, op.Epoch, op.Quorum)

@@ -23,16 +23,20 @@ var errLacksSlots = errors.New("the successor has not copied all of the logical 
 // HandOver is Switchover for an agent that stops whatever the outcome, so that a refusal would save no slot or unlogged table.
 // Once ctx has ended, it only keeps the unlogged tables for the next start. It fails only with ErrEmptied.
 func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
-	cargo, hasTurn := a.newCargo(true), false
-	if ctx.Err() == nil {
-		var err error
-		if hasTurn, err = a.handOver(ctx, timeout, cargo); err != nil && !errors.Is(err, ErrNotPrimary) {
-			a.log.Warn("stopping without a switchover", "reason", err)
+	for cargo := a.newCargo(true); ; {
+		hasTurn := false
+		if ctx.Err() == nil {
+			var err error
+			if hasTurn, err = a.handOver(ctx, timeout, cargo); err != nil && !errors.Is(err, ErrNotPrimary) && !errors.Is(err, errNeedsFiles) {
+				a.log.Warn("stopping without a switchover", "reason", err)
+			}
 		}
+		a.turn.want() // a switchover that is still under way gives up
+		if hasTurn = cargo.stow(context.WithoutCancel(ctx), hasTurn); cargo == nil || cargo.held == nil {
+			return cargo.loss()
+		}
+		cargo.putOff(context.WithoutCancel(ctx), hasTurn)
 	}
-	a.turn.want() // a switchover that is still under way gives up
-	cargo.stow(context.WithoutCancel(ctx), hasTurn)
-	return cargo.loss()
 }
 
 func (a *Agent) handOver(ctx context.Context, timeout time.Duration, cargo *unloggedCargo) (hasTurn bool, err error) {

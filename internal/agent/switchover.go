@@ -67,7 +67,7 @@ func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration
 	if !emptyUnlogged {
 		keep.unlogged = a.newCargo(false)
 	}
-	return a.switchOver(ctx, a.turn.wanted, to, timeout, keep, func() {})
+	return a.switchOver(ctx, a.turn.wanted(), to, timeout, keep, func() {})
 }
 
 // keeps is what a switchover must not lose.
@@ -127,7 +127,7 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		if err == nil {
 			err = keep.unlogged.load(ctx, successor)
 		}
-		if errors.Is(err, errShelved) {
+		if errors.Is(err, errNeedsFiles) {
 			return cluster.Failover{}, err
 		}
 		if errors.Is(err, errNoCommit) || errors.Is(err, pgservices.ErrUnloggedData) {

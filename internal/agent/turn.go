@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,15 +12,30 @@ var errStopping = errors.New("the agent is stopping")
 // turn puts switchovers, the agent's restart and its stop one after the other.
 type turn struct {
 	taken chan struct{}
-	// wanted ends when a stop can wait no longer for the switchover that has the turn.
-	wanted context.Context
-	want   context.CancelFunc
+	wish  *atomic.Pointer[wish]
+}
+
+type wish struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func newTurn() turn {
-	t := turn{taken: make(chan struct{}, 1)}
-	t.wanted, t.want = context.WithCancel(context.Background())
+	t := turn{taken: make(chan struct{}, 1), wish: new(atomic.Pointer[wish])}
+	t.renew()
 	return t
+}
+
+// wanted ends when a stop can wait no longer for the switchover that has the turn.
+func (t turn) wanted() context.Context { return t.wish.Load().ctx }
+
+func (t turn) want() { t.wish.Load().cancel() }
+
+// renew undoes want, for a stop that is put off.
+func (t turn) renew() {
+	var w wish
+	w.ctx, w.cancel = context.WithCancel(context.Background())
+	t.wish.Store(&w)
 }
 
 func (t turn) try() bool {

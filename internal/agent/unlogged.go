@@ -31,9 +31,12 @@ type unloggedCargo struct {
 	db     *managed
 	term   primaryTerm
 	had    bool  // it was a primary with some at the outset
-	anyway bool  // the server stops whatever the outcome
+	anyway bool  // it is for a stop, which cannot be refused
 	loaded bool  // some may be logged now
 	left   error // what the last load could not keep, if anyway
+
+	held  error         // why the stop is put off
+	pause time.Duration // before the server is shut down again
 }
 
 // newCargo returns nil if the engine has no such tables. Nil carries nothing.
@@ -70,7 +73,7 @@ func (c *unloggedCargo) load(ctx context.Context, successor string) error {
 	}
 	if err := c.makeLogged(ctx, false); c.left != nil {
 		c.ship(context.WithoutCancel(ctx))
-		return errShelved
+		return errNeedsFiles
 	} else if err != nil || !c.loaded {
 		return err
 	}
@@ -151,23 +154,24 @@ func (c *unloggedCargo) unload() {
 		return
 	}
 	if c.db.EndCarriage(); c.loaded && c.published.snapshot().Serving {
-		<-c.control.RestoreUnlogged(c.turn.wanted)
+		<-c.control.RestoreUnlogged(c.turn.wanted())
 	}
 	c.loaded = false
 	c.noteBurst(false)
 }
 
-// stow is for a primary that stops without a successor. The traffic stays held.
-func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) {
+// stow is for a primary that stops without a successor. The traffic stays held. It reports whether it has the turn by now.
+func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) bool {
 	if c == nil {
-		return
+		return hasTurn
 	}
-	// After a shipment this node may be elected again.
-	for try := 0; c.shelves.atEnd.Load() == nil && c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil; try++ {
-		if c.drainAndLog(ctx, hasTurn || try > 0); c.left == nil || try == shelfTries {
-			break
+	if c.held == nil && c.shelves.atEnd.Load() == nil && c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil {
+		if hasTurn = c.drainAndLog(ctx, hasTurn); c.left != nil {
+			c.ship(ctx)
 		}
-		c.ship(ctx)
+	}
+	if c.held != nil {
+		return hasTurn
 	}
 	if c.had && c.hasFailedSince(c.term) {
 		c.left = errors.Join(c.left, errFailedMeanwhile)
@@ -178,18 +182,20 @@ func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) {
 			c.left = errors.Join(c.left, err)
 		}
 	}
+	return hasTurn
 }
 
-func (c *unloggedCargo) drainAndLog(ctx context.Context, hasTurn bool) {
+func (c *unloggedCargo) drainAndLog(ctx context.Context, hasTurn bool) bool {
 	if !hasTurn { // or else the end of a switchover would let the traffic flow
 		waiting, cancel := context.WithTimeout(ctx, 2*rewritePatience)
 		defer cancel()
-		_ = c.turn.await(waiting) // the server stops all the same
+		hasTurn = c.turn.await(waiting) == nil // the server stops all the same
 	}
 	draining, cancel := context.WithTimeout(ctx, drainWindow)
 	defer cancel()
 	busy := c.drain(draining, c.published.snapshot().Record.Epoch, false) != nil
 	_ = c.makeLogged(ctx, busy) // left has any error
+	return hasTurn
 }
 
 // loss is the outcome of a stop.

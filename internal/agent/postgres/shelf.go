@@ -104,17 +104,26 @@ func (s *Server) shutDownCleanly(ctx context.Context) error {
 
 func (s *Server) fillShelves(control pgnode.ControlData) error {
 	pageSize, perFile := int(control.Number("Database block size")), uint32(control.Number("Blocks per segment of large relation"))
+	for path, part := range s.unloggedParts {
+		place, err := s.placeOnShelf(path)
+		if err := errors.Join(err, resetGist(path, pageSize, part*perFile), os.Link(path, place)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unloggedParts yields each file that has content of an unlogged relation, and its number within the fork.
+func (s *Server) unloggedParts(yield func(path string, part uint32) bool) {
 	for _, first := range UnloggedFiles(s.Opts.DataDir) {
 		for _, fork := range []string{"", "_fsm", "_vm"} {
 			for part, path := uint32(0), first+fork; pgnode.Exists(path); part, path = part+1, fmt.Sprintf("%s%s.%d", first, fork, part+1) {
-				place, err := s.placeOnShelf(path)
-				if err := errors.Join(err, resetGist(path, pageSize, part*perFile), os.Link(path, place)); err != nil {
-					return err
+				if !yield(path, part) {
+					return
 				}
 			}
 		}
 	}
-	return nil
 }
 
 // placeOnShelf takes the path of a relation's file.
@@ -183,10 +192,15 @@ func resetGist(path string, pageSize int, number uint32) error {
 
 func (s *Server) isShelved() bool { return pgnode.Exists(s.DataPath(shelfName)) }
 
-func (s *Server) hasShelvesFor(end cluster.Position) bool {
-	var note shelfNote
+func (s *Server) readShelfNote() (note shelfNote, ok bool) {
 	text, _ := os.ReadFile(s.DataPath(shelfName)) // there is seldom one
-	return json.Unmarshal(text, &note) == nil && note.endsAt(end)
+	ok = json.Unmarshal(text, &note) == nil
+	return note, ok
+}
+
+func (s *Server) hasShelvesFor(end cluster.Position) bool {
+	note, ok := s.readShelfNote()
+	return ok && note.endsAt(end)
 }
 
 // tidyShelves comes before a start, and removes those that were never finished.

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
@@ -22,13 +23,67 @@ import (
 // ErrNoShelves means that this node has kept no unlogged relations for that point of the log.
 var ErrNoShelves = errors.New("no unlogged tables are kept for that position")
 
+// ErrShortOfShelves means that it has kept them for a later point.
+var ErrShortOfShelves = errors.New("the log lacks the shutdown for which the unlogged tables are kept")
+
+// spareRoom is what the shelves must leave free on a disk.
+const spareRoom = 64 << 20
+
+// ShelfSizes gives the bytes of the unlogged relations in each database's directory, by its name in the data directory.
+func (s *Server) ShelfSizes() map[string]int64 {
+	sizes := map[string]int64{}
+	for path := range s.unloggedParts {
+		if info, err := os.Stat(path); err == nil { // or else it has been dropped
+			dir, _ := filepath.Rel(s.Opts.DataDir, filepath.Dir(path)) // it is below that
+			sizes[dir] += info.Size()
+		}
+	}
+	return sizes
+}
+
+// CouldTakeShelves says what would make TakeShelves fail for shelves of those sizes. It may be called beside an op.
+func (s *Server) CouldTakeShelves(ctx context.Context, sizes map[string]int64) error {
+	needed := map[uint64]int64{}
+	for dir, size := range sizes {
+		var place syscall.Stat_t
+		if err := syscall.Stat(s.DataPath(dir), &place); err != nil {
+			return fmt.Errorf("%s: %w", dir, err)
+		}
+		needed[place.Dev] += size
+		if err := checkShelfRoom(s.DataPath(dir), needed[place.Dev]); err != nil {
+			return err
+		}
+	}
+	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer own.Close()
+	return checkEndCommand(ctx, &own)
+}
+
+func checkShelfRoom(dir string, size int64) error {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(dir, &disk) == nil && int64(disk.Bavail)*disk.Bsize < size+spareRoom {
+		return fmt.Errorf("%s must have %d MB free: %w", dir, (size+spareRoom)>>20+1, syscall.ENOSPC)
+	}
+	return nil
+}
+
+func checkEndCommand(ctx context.Context, session *pgnode.Session) error {
+	var barred bool
+	err := session.Row(ctx, "select source = 'command line' from pg_settings where name = '"+pgconf.EndCommand+"'", &barred)
+	if barred {
+		return errors.New("an older release has started this server")
+	}
+	return err
+}
+
 // LacksShelves is for a server that is about to be promoted. It gives the end of its log, and whether a primary may have kept shelves for that.
-func (s *Server) LacksShelves() (end cluster.Position, lacks bool) {
+// Unless they were announced, only a log that ends with a shutdown suggests so.
+func (s *Server) LacksShelves(announced bool) (end cluster.Position, lacks bool) {
 	if s.settled == nil {
 		return end, false
 	}
 	end = *s.settled
-	return end, !s.hasShelvesFor(end) && endsWithShutdown(s.lastOfLog(end))
+	return end, !s.hasShelvesFor(end) && (announced || endsWithShutdown(s.lastOfLog(end)))
 }
 
 // lastOfLog is the last bytes of records, without the pages' headers.
@@ -67,9 +122,12 @@ func endsWithShutdown(tail []byte) bool {
 // SendShelves writes them as a tar archive, which ends with the note. Each file has the name that it is to get in the data directory.
 func (s *Server) SendShelves(w io.Writer, end cluster.Position) error {
 	s.shelving.Lock()
-	whole, shelves := s.hasShelvesFor(end), s.shelves()
+	note, whole := s.readShelfNote()
+	shelves := s.shelves()
 	s.shelving.Unlock()
-	if !whole {
+	if whole && end.Compare(note.Checkpoint) <= 0 {
+		return ErrShortOfShelves
+	} else if !whole || !note.endsAt(end) {
 		return ErrNoShelves
 	}
 	archive := tar.NewWriter(w)
@@ -116,11 +174,8 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 			err = errors.Join(err, s.clearShelves())
 		}
 	}()
-	var barred bool
-	if err := s.ops.Row(ctx, "select source = 'command line' from pg_settings where name = '"+pgconf.EndCommand+"'", &barred); err != nil {
+	if err := checkEndCommand(ctx, &s.ops); err != nil {
 		return err
-	} else if barred {
-		return errors.New("an older release has started this server")
 	}
 	if err := s.clearShelves(); err != nil {
 		return err
@@ -144,7 +199,6 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 }
 
 func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
-	const spareRoom = 64 << 20
 	if parseRelationFile(header.Name).relation == "" {
 		return fmt.Errorf("%q is no relation's file", header.Name)
 	}
@@ -152,9 +206,8 @@ func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(filepath.Dir(path), &disk) == nil && int64(disk.Bavail)*disk.Bsize < header.Size+spareRoom {
-		return fmt.Errorf("%s: %w", header.Name, syscall.ENOSPC)
+	if err := checkShelfRoom(filepath.Dir(path), header.Size); err != nil {
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, s.Tools.FileMode(path))
 	if err != nil {

@@ -51,6 +51,13 @@ func (n *Node) serveNotice() {
 	}
 }
 
+// decline gives an appointment up, and asks for the last primary. The server is as it was when it voted, so it keeps its trust.
+func (n *Node) decline(reason string) {
+	n.reign, n.server.state = nil, loose
+	n.suspect(reason)
+	n.watch.prefer = n.record.Primary
+}
+
 // stoodDown is a stop after such a notice. It lasts until the server stops again or has a part in another epoch.
 // It is only in the agent's memory, so no old disk brings it back.
 type stoodDown struct {
@@ -75,6 +82,21 @@ func (n *Node) couldElect(own Standing, votes func(standby string) bool) bool {
 		}
 	}
 	return n.record.canPromote(ballots)
+}
+
+// NeedsVoteOf reports whether no election can do without that voter, even when those whose servers have stopped are back.
+func (r Record) NeedsVoteOf(name string, stopped func(Member) bool) bool {
+	ballots := tally{}
+	for _, member := range r.Members {
+		switch {
+		case member.Name == name || !r.Votes(member.Name):
+		case stopped(member):
+			ballots[member.Name] = Ballot{Standing: Restarted, Holds: r.Epoch}
+		default:
+			ballots[member.Name] = Ballot{Standing: Trusted, Holds: r.Epoch}
+		}
+	}
+	return !r.canPromote(ballots)
 }
 
 // ballot is as it would count for a winner that has the primary's log.

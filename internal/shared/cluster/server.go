@@ -53,6 +53,9 @@ var ErrDelayed = errors.New("its replay is delayed")
 // An ordinary crash can leave any number of standbys so at once.
 var ErrUnreplayable = errors.New("its log cannot be replayed")
 
+// ErrDeclined marks a promotion that was not begun, because it would lose what the last primary still has.
+var ErrDeclined = errors.New("the promotion is declined")
+
 // Result is the outcome of an Op.
 type Result struct {
 	Err      error
@@ -176,6 +179,10 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 			s.done(result)
 			return
 		}
+		if n.reign != nil && errors.Is(result.Err, ErrDeclined) {
+			n.decline(result.Err.Error())
+			return
+		}
 		n.fail("cannot " + string(kind) + ": " + result.Err.Error())
 		switch {
 		case n.isOpen():
@@ -197,11 +204,15 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 
 // Exited reports that the server has ended by itself. If an op was starting it
 // and succeeds all the same, the next one finds it gone.
-func (n *Node) Exited(now time.Time) Output {
+func (n *Node) Exited(now time.Time) Output { return n.ShutDown(now, "") }
+
+// ShutDown is Exited for a server that the driver has ended. A primary asks for that successor, as in Resign.
+func (n *Node) ShutDown(now time.Time, prefer string) Output {
 	return n.step(now, func() {
 		switch {
 		case n.reign != nil:
 			n.resign("the server on " + n.name() + " ended")
+			n.watch.prefer = prefer
 		case n.server.runs() && !n.server.doing(OpRebuild):
 			n.note("the server has ended")
 			n.stopServer()

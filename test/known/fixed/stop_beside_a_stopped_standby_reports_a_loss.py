@@ -2,8 +2,7 @@
 
 Steps: a prepared transaction locks an unlogged table. One standby's agent is stopped, and then the primary's. Both start again.
 Expected: exit 0 within 20 s, and the rows are there. CONTROL=1 leaves the standby running.
-Today: the agent shuts its server down, waits 30 s for a successor that it has just said cannot be elected, and exits with 1: "this stop loses data". The rows are there.
-Cause: isLastPrimary and awaitTaker ask majorityHasStopped, which does not count the stopping agent itself. Two of three are about to be down.
+Before: the agent shut its server down, waited 30 s for a successor that could not be elected, and exited with 1, although the rows were kept.
 """
 
 from lib import *
