@@ -78,7 +78,29 @@ The gate now lets a commit go once the server is stopping, no session is left th
 
 `SET LOGGED` still goes first, since rows in the log outlast any failure that follows. A switchover is still refused, because it can be, and the copy has no bound on its pause.
 
-**Limits.** The old agent must live until the copy ends. The successor needs the room, the checkpoint, and a server that was started with the command, which one of ea48181 was not.
+**A successor that could not take the files** was promoted without them: one with no room, one that lacked the checkpoint, or one that ea48181 had started. With 50 MB free on both standbys, 0 of 1,000 rows were left.
+
+**Rule for the handover.** Nobody is promoted without the files while the last primary says that it has them, and its agent does not stop while it is the only one that can serve them.
+The winner declines before it has touched its server, so it keeps its trust, and asks for the old primary, which has the longest log. That one serves again and tries later.
+The rule does not ask why the copy failed. The case shows it with a disk that has bytes but no inodes, and with streams that end before the checkpoint.
+A winner that lacks the checkpoint cannot see it in its log, so the shutdown is announced to the standbys as well. After a crash there is still no question.
+
+A vain shutdown costs an outage, so the primary first asks each standby whether it could take files of those sizes. If none could, no epoch ends. If only some could, the election is asked for one of them.
+
+| Option | Outcome |
+|---|---|
+| Keep the old primary's links, and take them later | Not built. The successor would serve empty tables meanwhile, which is a wrong answer, and after its first commit the files fit no point of the log |
+| Ask about room, and nothing else | Not enough: the second and third stops of the case pass that question |
+| Stop with the files, and have the standbys wait for this node | Not built. It would keep the rows through a supervisor's kill, but nothing is served until the node is back, and one that is being retired never is |
+| Put the stop off, and serve | Chosen. The systemd unit lost its limit of 120 s for it |
+
+A primary with no lease does not put its stop off. The other hosts may be powered off already, and it would wait until it was killed, where the files on its disk keep the rows.
+A standby declines for 30 s at most, and not at all if the old agent does not answer. Otherwise a primary whose server no longer starts would keep the whole cluster down for its unlogged tables.
+
+With one of three nodes down, the stop used to wait 30 s for a successor and report a loss that was none. It now asks the election's own rule whether its vote will be needed.
+Counting itself among the stopped was the first idea, and is wrong for four voters, of which two trusted and one restarted can elect.
+
+**Limits.** The old agent must live until the copy ends.
 PostgreSQL's shutdown waits until each logical consumer has confirmed all that was read for it. A tester's consumer confirmed only the last change that it had handled, as psycopg2's does while a change is unconfirmed: nothing was served for 63 s, and the table was then empty. So the agent terminates those WAL senders once the server is stopping. One that runs SQL in the moment before could read a commit that the gate has let go.
 
 The same tester found that `SET LOGGED` copies a sequence's count of values that are logged ahead. Up to 32 draws on a direct connection then wrote no WAL, and came again after the switchover. A `setval` of its present state now follows.

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,22 @@ func TestNoPrimaryStopsOfItsOwnAccordUnlessAnotherCanBeElected(t *testing.T) {
 					t.Errorf("%s\nthe primary does not serve: %v", w.story(), w.violation)
 				}
 			})
+		}
+	}
+}
+
+func TestAVoteIsNeededOnlyIfTheOthersCannotElectOnceTheyAreBack(t *testing.T) {
+	for _, c := range []struct {
+		voters, stopped int
+		needed          bool
+	}{{1, 0, true}, {2, 0, false}, {2, 1, true}, {3, 0, false}, {3, 1, true}, {4, 1, false}, {5, 1, false}, {5, 2, true}} {
+		record := cluster.Record{Epoch: 1, Voters: []string{"a", "b", "c", "d", "e"}[:c.voters]}
+		for _, name := range record.Voters {
+			record.Members = append(record.Members, cluster.Member{Name: name})
+		}
+		stopped := func(m cluster.Member) bool { return slices.Contains(record.Voters[1:1+c.stopped], m.Name) }
+		if got := record.NeedsVoteOf("a", stopped); got != c.needed {
+			t.Errorf("%+v: got %t", c, got)
 		}
 	}
 }

@@ -1,17 +1,22 @@
 """A stop of the primary's agent waits until a standby has the files of its unlogged tables (operations.md, Unlogged tables).
 
-Steps: a prepared transaction locks such a table. The primary's agent is stopped three times.
+Steps: a prepared transaction locks such a table. The primary's agent is stopped four times.
 1. No standby has room, and later one gets it, which is not the successor.
 2. The standbys have the bytes but no inode, so only the copy itself fails. Later they get some.
-3. No standby has room, and the operator gives the tables up.
-Expected: the primary serves all rows meanwhile, and exits with 0 in the end. The first two stops keep the rows.
+3. The standbys lose their streams before the shutdown checkpoint is written.
+4. No standby has room, and the operator gives the tables up.
+Expected: the primary serves all rows meanwhile, and exits with 0 in the end. The first three stops keep the rows.
 Before: a standby was promoted with empty tables, and the agent exited with 1.
 """
 
 import os
 import shutil
+import signal
+from pathlib import Path
 
-from lib import Hosts, case, isolate, shell, value, wait_for
+import psycopg
+
+from lib import Hosts, case, isolate, send_signal, shell, value, wait_for
 
 STATE = "SELECT array[(SELECT count(*) FROM locked), (SELECT count(*) FROM free), (SELECT count(*) FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r')]"
 
@@ -31,22 +36,37 @@ def steps(db):
     def plenty(_):
         return "size=2g,nr_inodes=100000"
 
-    def stop_in_vain(options):
+    def state():
+        try:
+            return db.status().get("serving") and value(db.server(), STATE)
+        except psycopg.OperationalError:  # the stop is being tried again
+            return None
+
+    def stop_with_streams_cut(primary):
+        checkpointer, senders = (db.processes(primary, f"backend_type = '{kind}'") for kind in ("checkpointer", "walsender"))
+        send_signal(signal.SIGSTOP, checkpointer)
+        hosts.agents[primary].terminate()
+        wait_for(lambda: "stopping" in Path(db.nodes[primary]["data_dir"], "postmaster.pid").read_text(), "the server does not shut down")
+        send_signal(signal.SIGTERM, senders)
+        wait_for(lambda: not any(Path(f"/proc/{pid}").exists() for pid in senders), "the senders do not end")
+        send_signal(signal.SIGCONT, checkpointer)
+
+    def stop_in_vain(options, stop=lambda primary: hosts.agents[primary].terminate()):
         wait_for(db.could_switch_over, "the standbys are not ready")
         primary, standbys = db.primary(), db.standbys()
         log = db.root / f"{primary}.log"
         before = log.read_text().count("put off")
         limit(standbys, options)
-        hosts.agents[primary].terminate()
+        stop(primary)
         wait_for(lambda: hosts.agents[primary].poll() is not None or log.read_text().count("put off") > before, "the stop neither ends nor is put off")
-        assert hosts.agents[primary].poll() is None, f"the agent has exited with {hosts.agents[primary].poll()}, and left {value(db.server(), STATE)} of {expected}"
-        wait_for(lambda: db.status().get("serving") and value(db.server(), STATE) == expected, "the tables are not served as they were")
-        assert db.primary() == primary, "another node serves"
+        assert log.read_text().count("put off") > before, f"the agent has exited with {hosts.agents[primary].poll()}, and left {state()} of {expected}"
+        wait_for(lambda: state() == expected, "the tables are not served as they were")
+        assert options == plenty or db.primary() == primary, "another node serves"
         return primary, standbys
 
-    def ends(primary, state):
+    def ends(primary, left):
         assert hosts.agents[primary].wait(60) == 0, "the agent reports a loss"
-        wait_for(lambda: db.status().get("serving") and value(db.server(), STATE) == state, f"the successor does not serve {state}")
+        wait_for(lambda: state() == left, f"the successor does not serve {left}")
         limit(db.nodes, plenty)
         hosts.power_on(primary)
 
@@ -74,6 +94,9 @@ def steps(db):
     primary, standbys = stop_in_vain(few_inodes)
     assert db.status()["epoch"] > epoch, "no copy was tried"
     limit(standbys, plenty)
+    ends(primary, expected)
+
+    primary, _ = stop_in_vain(plenty, stop_with_streams_cut)
     ends(primary, expected)
 
     primary, _ = stop_in_vain(no_room)
