@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"holdfast/internal/shared/effects/imports"
 )
 
 // loader builds some units from the rows of the catalog. A row adds only to
@@ -22,13 +24,15 @@ type loader struct {
 	uuidFunctions []uint32
 	libraries     []string
 	hasCFunction  bool
+	awaiting      []afterRead
 }
 
-// builtins is what initdb has made, which does not change.
+// builtins is what does not change: what initdb has made, and each version of a library.
 type builtins struct {
 	functions               map[uint32]function
 	bySymbol                map[string]uint32 // by their C names
 	names, volatile, stable []string
+	reaches                 map[libraryFile]imports.Reach
 }
 
 type function struct {
@@ -174,22 +178,21 @@ func (l *loader) function(r row) {
 		l.useFunction(u.ID, l.bySymbol[source])
 	case language == "c":
 		l.defineCFunction(u, volatile, r.flag(20), libraryName(r.text(2)), source)
+		l.noteLibraryReads(u.ID, r.text(2))
 		if n := l.node(u.ID); n.Flags == statelessC && r.flag(15) {
 			n.Traits |= SetsUnnamed
 		} else if volatile {
 			n.Traits |= callsVolatile
 		} else if _, known := libraryFlags[libraryName(r.text(2))]; !known && u.Varies {
-			n.Traits |= RunsStableC
+			l.noteStableC(u.ID)
+		} else {
+			l.ifLibrarySets(r.text(2), func() { l.noteStableC(u.ID) })
 		}
 	default:
 		l.flag(u.ID, Unknown)
 	}
-	// Behind an operator or a cast, C code that is immutable is trusted, as the
-	// server's own indexes trust it; otherwise one extension's = would hide every read.
+	// Behind an operator or a cast, C code is trusted unless noteStableC says otherwise, or one extension's = would hide every read.
 	switch implied, flags := u.ID.at(functionImplied), l.node(u.ID).Flags; {
-	case language == "c" && l.node(u.ID).Traits&RunsStableC != 0:
-		l.flag(implied, notProven)
-		l.node(implied).Traits |= RunsStableC
 	case language == "c" && !volatile:
 		l.flag(implied, flags&runsCode)
 	case language == "c" && (flags == Unknown || flags == statelessC):

@@ -91,6 +91,7 @@ var steps = []step{
 	{ofRelation, `select indrelid, concat(indexprs, ' ', indpred) from pg_index where indrelid WANTED and (indexprs is not null or indpred is not null)
 		union all select partrelid, partexprs::text from pg_partitioned_table where partrelid WANTED and partexprs is not null order by 1, 2`,
 		(*loader).index},
+	{ofRelation, indexCodeQuery, (*loader).indexCode},
 	{ofRelation, statisticsQuery, (*loader).upkeep},
 	{ofRelation, `select indrelid, attname from pg_index join pg_class c on c.oid = indrelid
 		join pg_attribute on attrelid = indrelid and attnum = any(indkey[:indnkeyatts - 1])
@@ -155,6 +156,7 @@ var steps = []step{
 	{ofDatabase, `select amproc::oid, amproclefttype, amprocrighttype, a.oid from pg_amproc a join pg_proc p on p.oid = amproc
 		where a.oid >= 16384 and prolang <> 13 order by a.oid`,
 		func(l *loader, r row) { l.implyForTypes(r.oid(0), part{Node: partNode(r.oid(3))}, r.oid(1), r.oid(2)) }},
+	{ofDatabase, typeCodeQuery, (*loader).typeCode},
 	{ofDatabase, `select nspname from pg_namespace join pg_authid on rolname = nspname order by 1`,
 		func(l *loader, r row) { l.RoleSchemas = append(l.RoleSchemas, r.text(0)) }},
 	{ofDatabase, `select evtfoid from pg_event_trigger where evtenabled <> 'D' and evtevent <> 'login'
@@ -198,6 +200,9 @@ func (l *loader) load(ctx context.Context, conn *pgconn.PgConn, ids []nodeID) er
 		wanted, query = append(wanted, s), append(query, sql)
 	}
 	err := eachRow(ctx, conn, strings.Join(query, ";\n"), func(result int, r row) { wanted[result].row(l, r) })
+	if err == nil {
+		err = l.readLibraries(ctx, conn)
+	}
 	l.finish()
 	return err
 }

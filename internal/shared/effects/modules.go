@@ -3,6 +3,8 @@ package effects
 import (
 	"slices"
 	"strings"
+
+	"holdfast/internal/shared/effects/imports"
 )
 
 // serverSettings is what a server's backends can have of custom settings that no session has made.
@@ -15,6 +17,7 @@ type serverSettings struct {
 type library struct {
 	Name     string
 	Function uint32
+	Bare     bool `json:",omitempty"` // it is unknown, and has no means to define a setting
 }
 
 // withSettings lists those of the well-known libraries that define settings, in some version.
@@ -46,11 +49,17 @@ func (a *Analyzer) ModulesOf(setting Setting) (functions []uint32) {
 // OfModule tells whether a module owns the dotted setting, which then has a default once that is loaded.
 func (a *Analyzer) OfModule(setting string) bool {
 	prefix, _, _ := strings.Cut(setting, ".")
-	if !a.catalog.modulePrefixes[prefix] {
+	if !a.catalog.modulePrefixes[prefix] || a.catalog.Settings.isBare(prefix) {
 		return false
 	}
 	some, _ := mayDefine(prefix)
 	return some
+}
+
+// isBare tells whether there are libraries of that name, and none can define a setting.
+func (s *serverSettings) isBare(name string) bool {
+	return s != nil && slices.ContainsFunc(s.Libraries, func(l library) bool { return l.Name == name }) &&
+		!slices.ContainsFunc(s.Libraries, func(l library) bool { return l.Name == name && !l.Bare })
 }
 
 // MayHide tells whether a custom setting that is empty on a backend must have been made by one of its sessions.
@@ -74,7 +83,10 @@ func (l *loader) settings() *serverSettings {
 
 func (l *loader) library(r row) {
 	s := l.settings()
-	s.Libraries = append(s.Libraries, library{libraryName(r.text(0)), r.oid(1)})
+	s.Libraries = append(s.Libraries, library{Name: libraryName(r.text(0)), Function: r.oid(1)})
+	if at := len(s.Libraries) - 1; !slices.Contains(l.ModulePrefixes, s.Libraries[at].Name) {
+		l.withReach(r.text(0), func(reach imports.Reach) { s.Libraries[at].Bare = !reach.Defines })
+	}
 }
 
 func (l *loader) emptySettings(r row) { l.settings().Empty = strings.Fields(r.text(0)) }

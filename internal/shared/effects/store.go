@@ -15,6 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
+
+	"holdfast/internal/shared/effects/imports"
 )
 
 // Store is a copy of one database's catalog, from which analyzers are kept up to date. It is whole, or
@@ -430,7 +432,7 @@ func usesOf(u *stored) []nodeID {
 func (r *reading) load(ctx context.Context, ids []nodeID) (*loader, error) {
 	b := r.builtins
 	if b == nil {
-		b = &builtins{functions: map[uint32]function{}, bySymbol: map[string]uint32{}}
+		b = &builtins{functions: map[uint32]function{}, bySymbol: map[string]uint32{}, reaches: map[libraryFile]imports.Reach{}}
 	}
 	l := newLoader(b)
 	if err := l.load(ctx, r.conn, ids); err != nil {

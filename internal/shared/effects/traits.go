@@ -54,7 +54,7 @@ const (
 	MakesSystemName
 )
 
-// RunsStableC means that it may run a stable C function of an unknown library. Nothing keeps that from changing a setting.
+// RunsStableC means that it may run a C function of an unknown library that is stable, or is immutable and has the means to change a setting.
 const RunsStableC = MakesSystemName << 1
 
 const (

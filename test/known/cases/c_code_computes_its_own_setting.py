@@ -1,6 +1,6 @@
-"""A session keeps a custom setting that only C code makes and reads, or gets an error.
+"""A session keeps a custom setting whose name only C code computes, or gets an error.
 
-Steps: a trigger of an unknown library makes a setting that only a C function reads. The session fires it, and changes backends.
+Steps: a trigger of an unknown library makes a setting that only a C function reads. Both compute its name. The session fires it, and changes backends.
 Expected: the setting, as directly.
 Today: no setting.
 Cause: such code is trusted to keep no state that only it can see (docs/effects.md, Limits).
@@ -18,8 +18,8 @@ SOURCE = r"""
 PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(keep);
 PG_FUNCTION_INFO_V1(kept);
-Datum keep(PG_FUNCTION_ARGS) { SetConfigOption("mine.secret", "yes", PGC_USERSET, PGC_S_SESSION); return (Datum) 0; }
-Datum kept(PG_FUNCTION_ARGS) { const char *v = GetConfigOption("mine.secret", true, false); PG_RETURN_TEXT_P(cstring_to_text(v ? v : "unset")); }
+Datum keep(PG_FUNCTION_ARGS) { SetConfigOption(psprintf("mine.key%d", 7), "yes", PGC_USERSET, PGC_S_SESSION); return (Datum) 0; }
+Datum kept(PG_FUNCTION_ARGS) { const char *v = GetConfigOption(psprintf("mine.key%d", 7), true, false); PG_RETURN_TEXT_P(cstring_to_text(v ? v : "unset")); }
 """
 
 
