@@ -117,6 +117,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [State that no analysis sees](hidden-state.md)
 - [Backends that have a temporary schema](temporary-schemas.md)
 - [The last wrong answers about a session's state](unseen-state.md)
+- [C code that changes a setting](c-code-and-settings.md)
 - [Wrong answers that still had a fix to try](last-wrong-answers.md)
 
 ## Reads, pools and speed

@@ -13,7 +13,7 @@ A bound name, as PostgREST sends, is read by the proxy and costs nothing. Nor do
 ## A seed by C code
 
 The same comparison follows a trigger, operator, cast or stable function of an unknown library. Known extensions have no such trait, so nothing is sent for them.
-A setting that only such code reads is still lost: no SQL lists it, and `pin-c` pinned each session that wrote through an unknown trigger. Case: `c_code_keeps_its_own_setting`.
+A setting that only such code reads was still lost: no SQL lists it, and `pin-c` pinned each session that wrote through an unknown trigger. [One with a constant name](c-code-and-settings.md) is now kept.
 
 ## Code that no catalog has
 

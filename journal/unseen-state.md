@@ -34,6 +34,6 @@ No rule gave a pin or an error to citext, hstore, pg_trgm, pgcrypto, ltree or mo
 | | `watch-name` | Passes | Their transaction takes 3.0 to 3.8 ms in place of 1.9 to 2.2 |
 | `current_query()` in a temporary or uncommitted trigger | `refuse-cut`: no Query that writes may be cut once the session has attached such code | Passes | A migration that adds an audit trigger, and then sends `UPDATE ...; COMMIT` for another table, gets 0A000 |
 
-`watch-c` and `watch-name` came closest. They lost because every such transaction pays, for a seed that nobody is known to set that way. [Cheaper rules](last-wrong-answers.md) have since closed some of these rows.
+`watch-c` and `watch-name` came closest. They lost because every such transaction pays, for a seed that nobody is known to set that way. [Cheaper rules](last-wrong-answers.md) have since closed some of these rows, and [a library's imports](c-code-and-settings.md) those on C code's settings.
 
 **Not shown.** The first case has an operator and no standby, so neither an index's code nor the reading on a replica is proved, only their cost. `refuse-cut` does not cover a text that is rewritten and not cut.

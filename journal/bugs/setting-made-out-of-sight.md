@@ -1,7 +1,7 @@
 # A setting that no analysis named was lost
 
 Status: partly fixed
-Cases: `temporary_trigger_setting_lost`, `setting_that_no_text_names`, `setting_by_immutable_c_code` (open)
+Cases: `temporary_trigger_setting_lost`, `setting_that_no_text_names`, `setting_by_immutable_c_code`
 
 **Found by** a reviewer of the code, a model. A temporary table's trigger set `app.batch`, and other backends gave the old value. The manual allowed the same for free text in dynamic SQL, and for C code behind an operator or a cast.
 
@@ -15,6 +15,6 @@ A value from the configuration files is known by its hash, so it does not become
 
 **Cost.** Two readings of `pg_settings` in each such transaction. Plain temporary tables cost nothing.
 
-**Left.** No SQL lists custom settings. So one that no text spells was lost if its first reader was stored afterwards, until [that read was refused](../hidden-state.md#custom-settings). C code that is labelled immutable, or runs behind an index, is still trusted: to doubt it would take every query that uses such a type off the replicas.
+**Left.** No SQL lists custom settings. So one that no text spells was lost if its first reader was stored afterwards, until [that read was refused](../hidden-state.md#custom-settings). C code that is labelled immutable, or runs behind an index, was trusted, until [its library's imports were read](../c-code-and-settings.md).
 
 **Test.** The scripts on temporary objects and free text of `TestStateIsReadBackOrItsUseFails` in `test/protocol`, and `TestRandomChangesThatNoTextShows`. The case `setting_by_stable_c_code` has a C operator.

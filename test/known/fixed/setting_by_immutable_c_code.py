@@ -19,6 +19,8 @@ SOURCE = r"""
 PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(tune);
 PG_FUNCTION_INFO_V1(show);
+PG_FUNCTION_INFO_V1(no_keys);
+Datum no_keys(PG_FUNCTION_ARGS) { CHANGE; *(int32 *) PG_GETARG_POINTER(1) = 0; PG_RETURN_POINTER(NULL); }
 Datum tune(PG_FUNCTION_ARGS) { CHANGE; PG_RETURN_INT32(1); }
 Datum show(PG_FUNCTION_ARGS) { PG_RETURN_CSTRING(pstrdup("1")); }
 """
@@ -45,7 +47,7 @@ def steps(db):
              "CREATE FUNCTION same(level, level) RETURNS bool IMMUTABLE LANGUAGE internal AS 'enum_eq'", "CREATE OPERATOR === (leftarg = level, rightarg = level, function = same)",
              "CREATE OPERATOR CLASS levels DEFAULT FOR TYPE level USING btree AS OPERATOR 1 <<<, OPERATOR 3 ===, FUNCTION 1 compare(level, level)",
              "CREATE TABLE moods AS SELECT unnest(enum_range(NULL::level)) m",
-             f"CREATE FUNCTION no_keys(int, internal) RETURNS internal {tune}",
+             f"CREATE FUNCTION no_keys(int, internal) RETURNS internal {tune.replace('tune', 'no_keys')}",
              "CREATE OPERATOR CLASS keys FOR TYPE int USING gin AS FUNCTION 1 btint4cmp(int, int), FUNCTION 2 no_keys(int, internal),"
              " FUNCTION 3 ginqueryarrayextract, FUNCTION 4 ginarrayconsistent",
              "CREATE TABLE indexed (n int)", "CREATE INDEX ON indexed USING gin (n keys)",
