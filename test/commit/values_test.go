@@ -24,6 +24,7 @@ type generating struct {
 	stored  string       // gives after the commit the rows that the client has seen in before and after
 	holds   string       // is true after the commit, in the same session
 	refused replay.Cause // if it must get 40001
+	needs18 bool
 }
 
 const valuesSchema = `
@@ -204,8 +205,20 @@ func TestReplayKeepsGeneratedValues(t *testing.T) {
 		c.before = append([]string{insertOne}, c.before...) // or the replay would look for nothing to keep
 		cases = append(cases, c)
 	}
+	replayEach(t, cases)
+}
+
+func has18(t *testing.T, admin *pgtest.Client) bool {
+	return admin.Exec(t, "select current_setting('server_version_num')::int >= 180000")[0] == "t"
+}
+
+// replayEach has all the transactions meet the same two failovers.
+func replayEach(t *testing.T, all []generating) {
 	eachRig(t, func(t *testing.T, r *rig) {
-		admin := pgtest.Connect(t, r.DSN(0))
+		admin, cases := pgtest.Connect(t, r.DSN(0)), all
+		if !has18(t, admin) {
+			cases = slices.DeleteFunc(slices.Clone(all), func(c generating) bool { return c.needs18 })
+		}
 		admin.Exec(t, "alter default privileges grant all on tables to public", "alter default privileges grant usage on sequences to public")
 		for slot, c := range cases {
 			admin.Exec(t, fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s", slot, valuesSchema, c.admin))
@@ -215,7 +228,9 @@ func TestReplayKeepsGeneratedValues(t *testing.T) {
 			clients[slot] = pgtest.Connect(t, r.slotDSN(t, slot))
 			for _, step := range append([]string{"Query begin"}, c.before...) {
 				replies, err := clients[slot].Do(step)
-				testkit.Must(t, err)
+				if testkit.Must(t, err); replies.Failure() == "42601" {
+					t.Fatalf("%s: %s", c.name, replies)
+				}
 				seen[slot] = append(seen[slot], replies.Of("DataRow")...)
 			}
 			if clients[slot].Status != 'T' {

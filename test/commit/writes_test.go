@@ -146,6 +146,7 @@ func TestGeneratedWritesCommitWhatTheyFirstWrote(t *testing.T) {
 				"": rival.Exec(t, of(writtenRows, "_direct", n)), notReplayed: rival.Exec(t, of(writtenRows, "_proxied", n)),
 			})
 		}
+		showing := beginShowing(t, r, random)
 		r.KillPrimary(t)
 		var safe, committed int
 		var answers []pgtest.Replies // all come first: other work that waited would put a limit on the replays' time
@@ -154,6 +155,7 @@ func TestGeneratedWritesCommitWhatTheyFirstWrote(t *testing.T) {
 			testkit.Must(t, err)
 			answers = append(answers, replies)
 		}
+		checkShowing(t, admin, showing)
 		for n, w := range writes {
 			replies := answers[n]
 			answer := replies.Failure()

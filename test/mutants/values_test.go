@@ -18,6 +18,7 @@ const (
 	byUnit       = "./internal/proxy/generated "
 	bySimulation = "./internal/proxy/relay/simulation TestKeptIDs"
 	byFailover   = "./test/commit TestReplayKeepsGeneratedValues/pg18/"
+	byForms      = "./test/commit TestReplayFindsValuesWithinReplies/pg18/"
 )
 
 // mutation takes a rule out of a file under internal.
@@ -47,11 +48,21 @@ var valueRules = []mutation{
 	{"proxy/generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
 	{"proxy/generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
 	{"proxy/generated/readback.go", "!in.leavesAlone(tree, st, columns) || ", "", byFailover + "overwritten"},
-	{"proxy/generated/readback.go", " && onlyColumns(n)", "", byFailover + "an_empty_set"},
+	{"proxy/generated/readback.go", " && in.onlyScalars(slices.Concat(n.TargetList, n.SortClause))", "", byFailover + "an_empty_set"},
 	{"proxy/generated/readback.go", " && in.names(n.UpdateStmt.Relation)", "", byFailover + "a_view_moves"},
 	{"proxy/generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
 	{"proxy/generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
 	{"proxy/generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
+	{"proxy/generated/form.go", " && slices.Equal(cuts, shortest.FindSubmatchIndex(text))", " && shortest != nil", byForms + "a_text_that_can"},
+	{"proxy/generated/form.go", `c.name != "" && lastCalled(fields, c.name) == i`, `c.name != ""`, byForms + "a_key_that_comes"},
+	{"proxy/generated/form.go", `!bytes.HasPrefix(v.data, []byte("0"))`, "false", byForms + "a_text_that_is"},
+	{"proxy/generated/expression.go", "if b.sparse {", "if false {", byForms + "a_key_that_is_removed"},
+	{"proxy/generated/trace.go", " && at.merges:", " && false:", byForms + "a_merged"},
+	{"proxy/generated/trace.go", "if unsure {", "if unsure && false {", byForms + "a_column_named"},
+	{"proxy/generated/source.go", "len(values) > 1 || loose || ", "len(values) > 1 || loose && false || ", byForms + "some_of_an_update"},
+	{"proxy/generated/source.go", "!slices.ContainsFunc(s.sequences, m.scope.Descends)", "true", byForms + "a_descending"},
+	{"proxy/generated/insert.go", "slices.Contains(sources, nil) || ", "", byForms + "given_and_drawn"},
+	{"proxy/generated/admit.go", "v.madeUUID7 || p.rest", "p.rest", byForms + "an_unseen_uuidv7"},
 	{"proxy/generated/plan.go", "p.mayConvert || p.bindsTime", "p.bindsTime", byFailover + "a_computed_now"},
 	{"proxy/relay/currval/request.go", "text = r.Values.Lent() + ", "text = ", byFailover + "currval"},
 }

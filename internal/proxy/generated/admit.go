@@ -24,6 +24,7 @@ type sequences struct {
 	drawn     []uint32 // those on which the backend may have drawn
 	lateDraws []uint32 // and on which a cursor or a deferred trigger still may
 	lateReads bool     // one of those may still call currval
+	madeUUID7 bool     // one that the backend may have stored would be greater than any that is kept
 }
 
 // span is the least and the greatest kept value of a sequence.
@@ -44,7 +45,7 @@ func (v *Values) Admit(p *Plan) replay.Cause {
 		return cause
 	}
 	p.admitted, v.passedDoubtful = true, v.passedDoubtful || p.passedDoubtful
-	if v.keepsTime && v.time.IsZero() {
+	if v.passedTime = v.passedTime || p.needsTime; v.keepsTime && v.time.IsZero() {
 		v.time = p.time
 	}
 	if p.showsUnkept {
@@ -63,6 +64,8 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 	case v.keepsTime && (unseen || p.rest.Flags&effects.TransactionTime != 0 || p.bindsTime || p.rest.Flags&effects.CopyIn != 0): // its data may say 'now'
 		return replay.HiddenClock
 	case overlap(v.drawn, kept), overlap(p.rest.Sequences, kept):
+		return replay.ValuesReordered
+	case p.keepsUUID7 && (v.madeUUID7 || p.rest.Fresh&effects.StoresUUID7 != 0):
 		return replay.ValuesReordered
 	case differs && (unseen || p.rest.Flags&effects.ReadsSequence != 0), len(kept) > 0 && v.lateReads:
 		return replay.HiddenCurrval
@@ -98,7 +101,7 @@ func (q *sequences) follow(p *Plan) {
 		}
 	}
 	if !p.storesNothing {
-		q.drawn = union(q.drawn, rest.Sequences)
+		q.drawn, q.madeUUID7 = union(q.drawn, rest.Sequences), q.madeUUID7 || rest.Fresh&effects.StoresUUID7 != 0
 	}
 	if rest.Flags&effects.Deferred != 0 && rest.RunsCode || rest.IsCursor {
 		q.lateReads = q.lateReads || rest.Flags&effects.ReadsSequence != 0 || rest.Unseen || rest.IsCursor && len(p.reads) > 0

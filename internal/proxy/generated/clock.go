@@ -3,6 +3,7 @@ package generated
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -38,14 +39,13 @@ func (m *planner) keepTime(n *pg.Node) {
 	}
 }
 
-// decodeTime gives the zero time for what is no timestamptz, in binary or the ISO style.
-func decodeTime(data []byte, binary bool) time.Time {
-	format := int16(pgtype.TextFormatCode)
-	if binary {
-		format = pgtype.BinaryFormatCode
+// time gives the zero time for what is no timestamptz, in binary, the ISO style or JSON's.
+func (v value) time() time.Time {
+	if !v.binary {
+		v.data = bytes.Replace(v.data, []byte("T"), []byte(" "), 1)
 	}
 	var t pgtype.Timestamptz
-	if (&pgtype.TimestamptzCodec{}).PlanScan(nil, pgtype.TimestamptzOID, format, &t).Scan(data, &t) != nil {
+	if (&pgtype.TimestamptzCodec{}).PlanScan(nil, pgtype.TimestamptzOID, v.format(), &t).Scan(v.data, &t) != nil {
 		return time.Time{}
 	}
 	return t.Time
@@ -65,7 +65,9 @@ func showsTime(rows []byte, t time.Time) bool {
 const timeWord = `[^a-z]*\b(now|today|tomorrow|yesterday)\b([^a-z]*\b(at|[ap]m|[a-z]{1,4}t|utc|z|zulu|allballs|[a-z]+/[a-z_/]+)\b)*[^a-z]*`
 
 var (
-	isTime  = regexp.MustCompile(`(?i)^` + timeWord + `$`)
+	escape  = regexp.MustCompile(`\\+u00[0-7][[:xdigit:]]`)
+	blank   = regexp.MustCompile(`\\+[nrtf]`)
+	quoting = regexp.MustCompile(`[\\"]`)
 	hasTime = regexp.MustCompile(`(?is)^` + timeWord + `$|^\s*[\[({](.*[\[({,"])?` + timeWord + `[\])},"]`)
 )
 
@@ -76,13 +78,25 @@ func MayBeRelativeTime(value []byte) bool {
 }
 
 // bindsTime reports whether a parameter may be one of those.
-func bindsTime(bind []byte, types []uint32) bool {
-	for i, data := range decodeBind(bind).Parameters {
-		pattern := hasTime
-		if i < len(types) && (types[i] == pgtype.TextOID || types[i] == pgtype.VarcharOID) {
-			pattern = isTime
-		}
-		if pattern.Match(data) {
+func bindsTime(bind []byte) bool { return slices.ContainsFunc(decodeBind(bind).Parameters, spellsTime) }
+
+// spellsTime is hasTime for a value in either format, however the rows, arrays and JSON in it are quoted and escaped.
+func spellsTime(data []byte) bool {
+	if bytes.Contains(data, []byte(`\`)) {
+		data = escape.ReplaceAllFunc(data, func(e []byte) []byte {
+			n, _ := strconv.ParseUint(string(e[len(e)-2:]), 16, 8)
+			return []byte{byte(n)}
+		})
+	}
+	if !bytes.ContainsAny(data, "wyWY") {
+		return false
+	}
+	spells := func(text []byte) bool {
+		return hasTime.Match(text) || bytes.ContainsAny(text, `\"`) && (hasTime.Match(blank.ReplaceAll(text, []byte(" "))) || hasTime.Match(quoting.ReplaceAll(text, nil)))
+	}
+	// In the binary formats a length comes before each text. It begins with zeros, and its last byte may look like a letter.
+	for part := range bytes.FieldsFuncSeq(data, func(c rune) bool { return c < '\t' }) {
+		if spells(part) || len(part) < len(data) && len(part) > '\t' && spells(part[1:]) {
 			return true
 		}
 	}
@@ -98,7 +112,7 @@ func blankProse(tree *pg.Node) {
 		}
 	}
 	for c := range find[*pg.A_Const](tree) {
-		if text := c.GetSval(); text != nil && !spared[c] && !hasTime.MatchString(text.Sval) {
+		if text := c.GetSval(); text != nil && !spared[c] && !spellsTime([]byte(text.Sval)) {
 			text.Sval = ""
 		}
 	}

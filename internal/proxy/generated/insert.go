@@ -29,21 +29,15 @@ type insertColumn struct {
 	place          int // in the table
 }
 
-// insert gives an INSERT the kept values. The client's rows have the columns of its RETURNING list that are in shown.
-func (m *planner) insert(n *pg.InsertStmt, shown []*pg.Node) {
-	m.handled = append(m.handled, n)
+// insert gives an INSERT the kept values.
+func (m *planner) insert(n *pg.InsertStmt) {
 	in := &insertion{planner: m, stmt: n, table: m.scope.Target(n.Relation.Schemaname, n.Relation.Relname)}
 	if in.table == nil || n.Override == pg.OverridingKind_OVERRIDING_USER_VALUE || !in.spellOut() {
 		m.showsUnkept = m.showsUnkept || generates(m.Effects) && len(m.shown.rows) > 0
 		return
 	}
-	places := shownColumns(shown, n.Relation, in.table, true)
 	for i, c := range in.columns {
-		var values []value
-		if at, has := places[c.place]; has {
-			values = column(m.shown.rows, m.Bind, at)
-		}
-		if in.keepColumn(i, values); m.keepsTime && c.Clock != "" {
+		if in.keepColumn(i); m.keepsTime && c.Clock != "" {
 			in.fillDefaults(i, c.Clock)
 		}
 	}
@@ -123,8 +117,8 @@ func (in *insertion) listColumns() {
 // sources returns that of a column's value in each of the rows, or nil for a row that has none.
 func (in *insertion) sources(i int) (sources []*source) {
 	c := in.columns[i]
-	byDefault := &source{sequences: in.table.SequencesOf(c.Name)}
-	if c.Sequence == 0 && !c.UUID {
+	byDefault := &source{sequences: in.table.SequencesOf(c.Name), uuid7: c.UUID7}
+	if c.Sequence == 0 && !c.MakesUUID() {
 		byDefault = nil
 	}
 	for _, row := range in.rows {
@@ -151,18 +145,19 @@ func sortsBy(q *pg.SelectStmt, i int) bool {
 }
 
 // keepColumn takes the values that the client has seen in a column.
-func (in *insertion) keepColumn(i int, values []value) {
+func (in *insertion) keepColumn(i int) {
 	sources := in.sources(i)
 	first := slices.IndexFunc(sources, func(s *source) bool { return s != nil })
 	if first < 0 {
 		return
 	}
 	s := sources[first]
+	values, loose := in.reply.of(origin{table: in.stmt.Relation, place: in.columns[i].place})
 	conditional := slices.ContainsFunc(sources, func(s *source) bool { return s != nil && s.conditional })
 	doubtful := conditional || in.mayUpdateInstead(in.columns[i].Name)
 	switch {
 	case len(values) == 0 && conditional,
-		slices.ContainsFunc(sources, func(other *source) bool { return other != nil && !slices.Equal(other.sequences, s.sequences) }):
+		slices.ContainsFunc(sources, func(other *source) bool { return other != nil && !other.like(s) }):
 		return
 	case len(values) == 0:
 		if values, doubtful = in.drawnBefore(i, s), false; values == nil {
@@ -170,6 +165,7 @@ func (in *insertion) keepColumn(i int, values []value) {
 			return
 		}
 	case in.query == nil && len(values) != len(sources), // then nothing tells which row has had which
+		loose && len(values) > 1 && (doubtful || slices.Contains(sources, nil) || !in.sort(s, values)), // or that
 		!in.showsItsSource(i):
 		in.showsUnkept = true
 		return

@@ -20,8 +20,7 @@ type Plan struct {
 	keepsDoubtful bool
 	keepsTime     bool
 	time          time.Time
-	changes       int // of the attempt's sequences, when it was bound
-	types         []uint32
+	changes       int  // of the attempt's sequences, when it was bound
 	bindsTime     bool // an input may be 'now'
 	mayConvert    bool // or it may turn other text into a time
 	asItIs        bool // its text is not looked at
@@ -36,6 +35,8 @@ type Plan struct {
 	byLastval      bool // a kept value is known from that
 	storesNothing  bool // the values that it draws are in no row
 	passedDoubtful bool
+	needsTime      bool // for a value that it has shown
+	keepsUUID7     bool
 	showsUnkept    bool
 	failed         bool
 }
@@ -63,20 +64,20 @@ func (p *Plan) keptSequences() (oids []uint32) {
 // farthestRead is how many statements may lie between the one that generates a value and one that shows it.
 const farthestRead = 64
 
-// Plan returns nil for a statement that needs none. types are those of its parameters, as far as they are known.
+// Plan returns nil for a statement that needs none.
 // Unless the plan is Made, the caller must Make it and give it to Take.
-func (v *Values) Plan(st Statement, types []uint32, scope effects.Scope) *Plan {
+func (v *Values) Plan(st Statement, scope effects.Scope) *Plan {
 	if p := v.plan; p != nil && p.At == st.At && p.scope == scope && !p.admitted && bytes.Equal(p.Text, st.Text) && bytes.Equal(p.Bind, st.Bind) {
 		return p
 	}
 	const quick = 4 << 10 // bytes that are searched on the caller's thread
-	bindsTime := v.keepsTime && (len(st.Bind) > quick || bindsTime(st.Bind, types))
+	bindsTime := v.keepsTime && (len(st.Bind) > quick || bindsTime(st.Bind))
 	matters, mayConvert := Matters(st.Effects), v.keepsTime && st.mayConvert()
-	if !matters && !st.Unseen && !bindsTime && !mayConvert && st.Effects.Kind != effects.DiscardSequences {
+	if !matters && !st.Unseen && st.Effects.Fresh&effects.StoresUUID7 == 0 && !bindsTime && !mayConvert && st.Effects.Kind != effects.DiscardSequences {
 		return nil
 	}
 	p := &Plan{
-		Statement: st, scope: scope, rest: st.Effects, types: types, bindsTime: bindsTime, mayConvert: mayConvert,
+		Statement: st, scope: scope, rest: st.Effects, bindsTime: bindsTime, mayConvert: mayConvert,
 		keepsDoubtful: v.keepsDoubtful, keepsTime: v.keepsTime, time: v.time, changes: v.changes,
 	}
 	if at, found := v.find(st.At); found {
@@ -125,7 +126,7 @@ type planner struct {
 	changed bool
 	times   map[string]*pg.Node // the kept one, by type
 	top     *pg.InsertStmt      // the statement itself, if it is one
-	handled []*pg.InsertStmt
+	reply   reply
 	forRest []func() // turn the new tree into one that has only the effects of Plan.rest
 }
 
@@ -133,7 +134,7 @@ type planner struct {
 // cannot rewrite keeps its text and all its effects, and is then either refused or judged by its replies.
 func (p *Plan) Make() {
 	p.mayConvert = p.mayConvert && (p.Text == nil || p.scope.MayMakeTimeFromText(p.Query, p.Text))
-	if p.made, p.bindsTime = true, p.mayConvert || p.bindsTime && bindsTime(p.Bind, p.types); p.asItIs {
+	if p.made, p.bindsTime = true, p.mayConvert || p.bindsTime && bindsTime(p.Bind); p.asItIs {
 		return
 	}
 	tree := parse(p.Text, p.scope.Lexing)
@@ -143,11 +144,6 @@ func (p *Plan) Make() {
 	}
 	m := planner{Plan: p, top: tree.GetInsertStmt(), times: map[string]*pg.Node{}}
 	m.keepShown(tree)
-	for n := range find[*pg.InsertStmt](tree) {
-		if !slices.Contains(m.handled, n) {
-			m.insert(n, nil)
-		}
-	}
 	for n := range find[*pg.Node](tree) {
 		if r, is := m.readOf(n, p.Bind); is && !p.Effects.Overloads {
 			p.reads, m.forRest = append(p.reads, r), append(m.forRest, func() { n.Node = coalesce(append(n.GetFuncCall().Args, null())...).Node })
@@ -187,20 +183,22 @@ func (m *planner) analyzeRest(tree *pg.Node) {
 
 // keepShown puts in the values that the statement's rows have, or those of a later one.
 func (m *planner) keepShown(tree *pg.Node) {
-	switch n := tree.Node.(type) {
-	case *pg.Node_InsertStmt:
-		m.insert(n.InsertStmt, n.InsertStmt.ReturningList)
-		alone := !m.Effects.RunsCode && n.InsertStmt.WithClause == nil
-		m.storesNothing = m.storesNothing || m.shown.noRows && alone
-	case *pg.Node_UpdateStmt:
-		m.update(n.UpdateStmt)
-	case *pg.Node_SelectStmt:
-		if insert, shown := passesOn(n.SelectStmt); insert != nil {
-			m.insert(insert, shown)
-		} else {
-			m.query(n.SelectStmt)
+	var calls []call
+	if m.reply.rows, m.reply.bind = m.shown.rows, m.Bind; len(m.shown.rows) > 0 {
+		m.reply.form, calls = m.trace(tree, m.Bind)
+	}
+	m.keepCalls(calls)
+	m.sureToDraw(tree.GetSelectStmt())
+	for n := range find[any](tree) {
+		switch n := n.(type) {
+		case *pg.InsertStmt:
+			m.insert(n)
+		case *pg.UpdateStmt:
+			m.update(n)
 		}
 	}
+	alone := m.top != nil && !m.Effects.RunsCode && m.top.WithClause == nil
+	m.storesNothing = m.storesNothing || m.shown.noRows && alone
 }
 
 // replace has a call give another value. It stays in the text, for the name of its column and the types of its parameters.

@@ -17,7 +17,8 @@ import (
 // selection is a query of one table that its client has been answered for.
 type selection struct {
 	entry
-	shown map[int]int   // as by shownColumns
+	reply reply
+	from  *pg.RangeVar
 	equal map[int]value // what its WHERE clause requires of columns, by their places
 	whole bool          // that is all it requires, and one row has met it
 }
@@ -107,20 +108,21 @@ func (in *insertion) names(table *pg.RangeVar) bool {
 	return table.GetRelname() == in.stmt.Relation.Relname && table.Schemaname == in.stmt.Relation.Schemaname
 }
 
-// onlyColumns reports whether a query gives and sorts by nothing else. A function that returns a set can leave a row out.
-func onlyColumns(n *pg.SelectStmt) bool {
-	return !slices.ContainsFunc(slices.Concat(n.TargetList, n.SortClause), func(item *pg.Node) bool {
-		return item.GetResTarget().GetVal().GetColumnRef() == nil && item.GetSortBy().GetNode().GetColumnRef() == nil
-	})
+// column returns one of the table's, for each row that the query has given.
+func (s selection) column(place int) []value {
+	if values, loose := s.reply.of(origin{table: s.from, place: place}); !loose {
+		return values
+	}
+	return nil
 }
 
 // dated text depends on the settings of its Parse, which may have been in an earlier transaction.
 var dated = regexp.MustCompile(`^\s*\d{1,4}[-/:.]\d`)
 
 func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
-	s := selection{entry: e, shown: shownColumns(n.TargetList, n.FromClause[0].GetRangeVar(), in.table, true), equal: map[int]value{}}
+	s := selection{entry: e, reply: reply{in.traceColumns(n, e.Bind, in.table), e.rows, e.Bind}, from: n.FromClause[0].GetRangeVar(), equal: map[int]value{}}
 	s.whole = e.oneRow && !e.moreRows && len(column(e.rows, nil, 0)) == 1 && // the tag counts only the last Execute's
-		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil && onlyColumns(n)
+		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil && in.onlyScalars(slices.Concat(n.TargetList, n.SortClause))
 	for terms := []*pg.Node{n.WhereClause}; len(terms) > 0 && n.WhereClause != nil; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)
@@ -140,21 +142,17 @@ func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
 // selected returns a column of a new row, if a query has given it by its primary key, or by other values that only it has.
 func (in *insertion) selected(row, place int, selections []selection) *value {
 	for _, s := range selections {
-		at, isShown := s.shown[place]
-		if !isShown {
-			continue
-		}
-		only := s.whole
+		values := s.column(place)
+		only := s.whole && len(values) == 1 // an aggregate has one row for any number
 		for place, v := range s.equal {
 			only = only && in.has(row, place, v)
 		}
-		values := column(s.rows, s.Bind, at)
 		matches := slices.Repeat([]bool{only || len(in.table.Key) > 0}, len(values))
 		for _, name := range in.table.Key {
 			key := in.table.Place(name)
 			keys := slices.Repeat([]value{s.equal[key]}, len(values))
-			if at, isShown := s.shown[key]; isShown {
-				keys = column(s.rows, s.Bind, at)
+			if shown := s.column(key); len(shown) == len(values) {
+				keys = shown
 			}
 			for i := range matches {
 				matches[i] = only || matches[i] && in.has(row, key, keys[i])
@@ -180,7 +178,7 @@ func (in *insertion) has(row, place int, v value) bool {
 		return false
 	case in.columns[i].Sequence != 0:
 		return isInteger && n == m
-	case in.columns[i].UUID && !own.binary:
+	case in.columns[i].MakesUUID() && !own.binary:
 		return string(own.data) == v.uuid().String()
 	}
 	return own.binary == v.binary && bytes.Equal(own.data, v.data) && !dated.Match(v.data)

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
@@ -17,6 +16,24 @@ import (
 type value struct {
 	data   []byte
 	binary bool
+	json   bool // it is a part of a JSON document
+}
+
+func (v value) exists() bool { return v.data != nil }
+
+// identity is the same for an id in any format.
+func (v value) identity() string {
+	if n, ok := v.integer(); ok {
+		return strconv.FormatInt(n, 10)
+	}
+	return v.uuid().String()
+}
+
+func (v value) format() int16 {
+	if v.binary {
+		return pgproto3.BinaryFormat
+	}
+	return pgproto3.TextFormat
 }
 
 // A value that is misread is harmless: the replay then shows another, and diverges.
@@ -63,7 +80,7 @@ func column(rows, bind []byte, i int) (values []value) {
 		for range i {
 			row.Value()
 		}
-		values = append(values, value{row.Value(), binary})
+		values = append(values, value{data: row.Value(), binary: binary})
 	}
 	return values
 }
@@ -72,7 +89,7 @@ func column(rows, bind []byte, i int) (values []value) {
 func given(n *pg.Node, bind []byte) value {
 	n = bare(n)
 	if b, i := decodeBind(bind), int(n.GetParamRef().GetNumber())-1; i >= 0 && i < len(b.Parameters) {
-		return value{b.Parameters[i], isBinary(b.ParameterFormatCodes, i)}
+		return value{data: b.Parameters[i], binary: isBinary(b.ParameterFormatCodes, i)}
 	}
 	switch c := n.GetAConst().GetVal().(type) {
 	case *pg.A_Const_Sval:
@@ -110,58 +127,4 @@ func plainTargets(n *pg.SelectStmt) (targets []*pg.Node) {
 		return nil
 	}
 	return targets
-}
-
-// shownColumns maps the places of a table's columns to theirs in a RETURNING list. alone says that no other table is in scope.
-func shownColumns(list []*pg.Node, relation *pg.RangeVar, table *effects.Target, alone bool) map[int]int {
-	called := relation.Relname
-	if relation.Alias != nil {
-		called = relation.Alias.Aliasname
-	}
-	places, next := map[int]int{}, 0
-	for _, item := range list {
-		n := bare(item.GetResTarget().Val)
-		fields := n.GetColumnRef().GetFields()
-		own := len(fields) == 1 && (alone || !isStar(n)) || len(fields) > 1 && lastName(fields[:len(fields)-1]) == called
-		switch place := table.Place(lastName(fields)); {
-		case isStar(n) && !own:
-			return places
-		case isStar(n):
-			for place := range table.Width() {
-				places[place], next = next, next+1
-			}
-			continue
-		case own && place >= 0:
-			places[place] = next
-		}
-		next++
-	}
-	return places
-}
-
-// passesOn recognizes a query that only gives columns of an INSERT in its WITH clause, and returns them as that has them.
-func passesOn(n *pg.SelectStmt) (insert *pg.InsertStmt, shown []*pg.Node) {
-	if len(n.FromClause) != 1 || n.WhereClause != nil || n.GroupClause != nil || n.SortClause != nil || n.DistinctClause != nil || n.LimitCount != nil || n.LimitOffset != nil {
-		return nil, nil
-	}
-	from := n.FromClause[0].GetRangeVar()
-	for _, item := range n.WithClause.GetCtes() {
-		if cte := item.GetCommonTableExpr(); cte.Ctename == from.GetRelname() && from.Schemaname == "" && cte.Aliascolnames == nil && from.Alias.GetColnames() == nil {
-			insert = cte.Ctequery.GetInsertStmt()
-		}
-	}
-	renames := slices.ContainsFunc(insert.GetReturningList(), func(item *pg.Node) bool {
-		return item.GetResTarget().Name != "" || len(item.GetResTarget().Val.GetColumnRef().GetFields()) != 1
-	})
-	for _, target := range n.TargetList {
-		switch fields := target.GetResTarget().Val.GetColumnRef().GetFields(); {
-		case fields != nil && isStar(target.GetResTarget().Val):
-			shown = append(shown, insert.GetReturningList()...)
-		case fields != nil && !renames:
-			shown = append(shown, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode(fields[len(fields)-1:], 0), 0))
-		default:
-			return nil, nil
-		}
-	}
-	return insert, shown
 }

@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -16,6 +17,26 @@ type source struct {
 	call        *pg.Node // nil for a default
 	sequences   []uint32 // it draws on one of these; with none it makes a UUID
 	conditional bool     // it comes last in a COALESCE, so the column may have another value
+	uuid7       bool     // its UUIDs have the time in them, and ascend
+}
+
+func (s *source) like(other *source) bool {
+	return slices.Equal(s.sequences, other.sequences) && s.uuid7 == other.uuid7
+}
+
+// sort puts values into the order in which a source has given them, if that is known. Random ones could have had any.
+func (m *planner) sort(s *source, values []value) bool {
+	switch {
+	case s.uuid7:
+		slices.SortFunc(values, func(a, b value) int { return cmp.Compare(a.identity(), b.identity()) })
+	case s.sequences != nil:
+		slices.SortFunc(values, func(a, b value) int {
+			first, _ := a.integer()
+			second, _ := b.integer()
+			return cmp.Compare(first, second)
+		})
+	}
+	return !slices.ContainsFunc(s.sequences, m.scope.Descends)
 }
 
 func (s *source) typeName() string {
@@ -37,7 +58,7 @@ func (m *planner) sourceOf(n *pg.Node) *source {
 	}
 	switch name, args := m.called(n); {
 	case effects.MakesUUID(name) && len(args) == 0:
-		return &source{call: n}
+		return &source{call: n, uuid7: name == effects.UUID7}
 	case name == "nextval" && len(args) == 1:
 		if sequences := m.sequencesOf(args[0], m.Bind); len(sequences) > 0 {
 			return &source{call: n, sequences: sequences}
@@ -101,9 +122,11 @@ func (m *planner) readBack(s *source, only bool) []value {
 		if only = only && len(e.Effects.Sequences) == 0; !e.told || e.Effects.Overloads {
 			continue
 		}
-		for i, target := range plainTargets(parse(e.Text, m.scope.Lexing).GetSelectStmt()) {
-			r, is := m.readOf(bare(target), e.Bind)
-			if values := column(e.rows, e.Bind, i); is && len(values) > 0 && (r.last && only || len(r.sequences) == 1 && slices.Equal(r.sequences, s.sequences)) {
+		shape, calls := m.trace(parse(e.Text, m.scope.Lexing), e.Bind)
+		for _, c := range calls {
+			r, is := m.readOf(c.node, e.Bind)
+			values, _ := reply{shape, e.rows, e.Bind}.of(origin{call: c.node})
+			if is && len(values) > 0 && (r.last && only || len(r.sequences) == 1 && slices.Equal(r.sequences, s.sequences)) {
 				m.byLastval = m.byLastval || r.last
 				return values[:1]
 			}
@@ -115,6 +138,10 @@ func (m *planner) readBack(s *source, only bool) []value {
 // keep notes that a source is to give the values again, and returns their texts, or nil if they cannot be its own.
 // last says that it has surely given those, in that order, and no others.
 func (m *planner) keep(s *source, values []value, last bool) (texts []string) {
+	if s.uuid7 && len(values) > 0 && !m.keepsTime { // or they would be older than their transaction
+		m.needsTime = true
+		return nil
+	}
 	d := draw{sequences: s.sequences, last: last}
 	for _, v := range values {
 		if n, ok := v.integer(); ok && s.sequences != nil {
@@ -129,6 +156,7 @@ func (m *planner) keep(s *source, values []value, last bool) (texts []string) {
 	if d.values != nil {
 		m.kept = append(m.kept, d)
 	}
+	m.keepsUUID7 = m.keepsUUID7 || s.uuid7 && texts != nil
 	return texts
 }
 
@@ -138,28 +166,34 @@ func (m *planner) mayKeepDoubtful() bool {
 	return m.keepsDoubtful
 }
 
-// query keeps the values of calls that are columns of a SELECT.
-func (m *planner) query(n *pg.SelectStmt) {
-	once := n.FromClause == nil && n.WhereClause == nil && n.HavingClause == nil && n.LimitCount == nil && n.LimitOffset == nil
-	targets := plainTargets(n)
-	for i, target := range targets {
-		values, s := column(m.shown.rows, m.Bind, i), m.sourceOf(target)
-		switch {
-		case m.time.IsZero() && len(values) > 0 && m.clockType(target) == wholeTime:
-			m.time = decodeTime(values[0].data, values[0].binary) // a transaction that has not written is not asked for it
-		case s == nil:
+// keepCalls keeps the values of calls among the columns of a query.
+func (m *planner) keepCalls(calls []call) {
+	for _, c := range calls {
+		shown := m.reply
+		shown.loose = shown.loose && c.inWith // the statement's own calls come after it has chosen its rows
+		values, _ := shown.of(origin{call: c.node})
+		switch s := m.sourceOf(c.node); {
 		case len(values) == 0:
-			if once && len(targets) == 1 && !s.conditional && len(s.sequences) == 1 {
-				m.sure = s.sequences
-			}
-		case s.conditional || !m.shown.completed && (!once || len(targets) > 1): // the portal may have more rows
+		case m.time.IsZero() && m.clockType(c.node) == wholeTime:
+			m.time = values[0].time() // a transaction that has not written is not asked for it
+		case s == nil:
+		case s.conditional || !m.shown.completed && !c.inWith && (c.inTable || len(m.reply.fields) > 1): // the portal may have more rows
 			m.showsUnkept = true
 		default:
-			if texts := m.keep(s, values, once); len(texts) == 1 && once {
+			if texts := m.keep(s, values, !c.inTable); len(texts) == 1 && !c.inTable {
 				m.replace(s.call, cast(literal(texts[0]), s.typeName()))
 			} else if texts != nil {
 				m.replace(s.call, inTurn(texts, s.typeName()))
 			}
+		}
+	}
+}
+
+// sureToDraw notes a query that is just a call of nextval, whose value has not been shown.
+func (m *planner) sureToDraw(n *pg.SelectStmt) {
+	if targets := plainTargets(n); len(targets) == 1 && len(m.shown.rows) == 0 && oneRow(n) {
+		if s := m.sourceOf(targets[0]); s != nil && !s.conditional && len(s.sequences) == 1 {
+			m.sure = s.sequences
 		}
 	}
 }
@@ -170,18 +204,17 @@ func (m *planner) update(n *pg.UpdateStmt) {
 	if table == nil {
 		return
 	}
-	shown := shownColumns(n.ReturningList, n.Relation, table, n.FromClause == nil)
 	for _, item := range n.TargetList {
 		set := item.GetResTarget()
 		s := m.sourceOf(set.Val)
-		i, isShown := shown[table.Place(set.Name)]
-		if s == nil || !isShown || len(m.shown.rows) == 0 {
+		if s == nil {
 			continue
 		}
-		values := column(m.shown.rows, m.Bind, i)
-		if len(values) != 1 || !m.shown.completed || m.Effects.RunsCode || set.Indirection != nil {
+		switch values, loose := m.reply.of(origin{table: n.Relation, place: table.Place(set.Name)}); {
+		case len(values) == 0:
+		case len(values) > 1 || loose || !m.shown.completed || m.Effects.RunsCode || set.Indirection != nil:
 			m.showsUnkept = true
-		} else if !s.conditional || m.mayKeepDoubtful() {
+		case !s.conditional || m.mayKeepDoubtful():
 			if texts := m.keep(s, values, false); texts != nil { // a row that another has just changed is computed twice
 				m.replace(s.call, cast(literal(texts[0]), s.typeName()))
 			}

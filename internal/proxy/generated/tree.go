@@ -22,7 +22,7 @@ func parse(text []byte, lexing effects.Lexing) *pg.Node {
 		!effects.IsASCII(text) && (lexing.Encoding != "UTF8" || !utf8.Valid(text)) {
 		return nil
 	}
-	result, err := effects.Parse(string(text))
+	result, err := effects.Parse(string(hideReturningWith(text)))
 	if err != nil || len(result.Stmts) != 1 {
 		return nil
 	}
@@ -37,7 +37,7 @@ func parseExpression(sql string) *pg.Node {
 func deparse(tree *pg.Node) []byte {
 	empty, _ := pg.Parse("")                                                                                // for the grammar's version
 	text, _ := pg.Deparse(&pg.ParseResult{Version: empty.GetVersion(), Stmts: []*pg.RawStmt{{Stmt: tree}}}) // no statement is refused like a wrong one
-	return []byte(text)
+	return showReturningWith([]byte(text))
 }
 
 // deparseExactly returns nil unless the text gives the same tree again. The library can leave out parentheses.

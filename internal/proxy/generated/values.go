@@ -169,7 +169,7 @@ func (v *Values) Forget() { v.entries, v.size, v.forgotten = nil, 0, true }
 func (v *Values) Rewind(told int) {
 	if told > 0 && !v.keepsTime {
 		if v.time = (time.Time{}); v.began != [8]byte{} {
-			v.time = decodeTime(v.began[:], true)
+			v.time = value{data: v.began[:], binary: true}.time()
 		}
 	}
 	for i := range v.entries {

@@ -55,7 +55,7 @@ func (x *transaction) answer(st Statement, rows ...string) {
 
 // again returns the text that a replay sends for a statement.
 func (x *transaction) again(i int) (string, replay.Cause) {
-	p := x.Plan(x.sent[i], nil, x.scope)
+	p := x.Plan(x.sent[i], x.scope)
 	if !p.Made() {
 		p.Make()
 		x.Take(p)
@@ -78,14 +78,23 @@ func TestTextsKeepTheirMeaning(t *testing.T) {
 		`insert into t ("v") values (E'it''s \\ é;--') returning t.id`: `(E'it''s \\ é;--', '7')`,
 		"select nextval('s')::int as n":                                "CASE WHEN true THEN '7'::bigint ELSE nextval('s') END",
 		"insert into t (v) select $1 where $2 returning id":            "SELECT $1, COALESCE(",
-		"select nextval('s') + 1":                                      "",
-		"insert into t (v) values ('a') returning -id":                 "",
+		"select nextval('s') + 1":                                      "'6'::bigint",
+		"select nextval('s') % 10":                                     "",
+		"insert into t (v) values ('a') returning abs(id)":             "",
+		"insert into t (v) values ('a') returning old.id":              "",
 		"insert into t overriding user value values (1) returning id":  "",
 	} {
 		x := begin(t)
 		x.run(text, "7")
 		x.Rewind(x.output)
 		x.want(0, want)
+	}
+}
+
+func TestReturningWithSurvivesTheParser(t *testing.T) {
+	tree := parse([]byte(`delete from t returning with (OLD as new, new as "N") "N".id, 'returning with (x)'`), effects.Lexing{})
+	if got, want := string(deparseExactly(tree)), `DELETE FROM t RETURNING WITH (old AS new, new AS "N") "N".id, 'returning with (x)'`; got != want {
+		t.Errorf("got %s", got)
 	}
 }
 
@@ -169,8 +178,10 @@ func TestWordsForTheTime(t *testing.T) {
 	for text, want := range map[string]bool{
 		"now": true, " NOW() ": true, "today 10:00 UTC": true, "[2020-01-01,now)": true, `{"at": "tomorrow"}`: true,
 		"now is the time": false, "Well, now, that is news": false, "snow": false, `{"title": "buy it now"}`: false,
+		`{"(1,\"now\")"}`: true, `(1,n"o"\w)`: true, `{"at": "\u006eow"}`: true, `{"at": "\tnow"}`: true, "\x01{\"at\": \"now\"}": true,
+		"\x00\x00\x00\x01a\x00\x00\x00\x03now": true, "\x00\x00\x00\x41(1,now" + strings.Repeat(" ", 58) + ")": true, "\x00\x00\x00\x04snow": false,
 	} {
-		if hasTime.MatchString(text) != want {
+		if spellsTime([]byte(text)) != want {
 			t.Errorf("%q: want %v", text, want)
 		}
 	}
@@ -180,14 +191,17 @@ func TestWordsForTheTime(t *testing.T) {
 func FuzzMake(f *testing.F) {
 	for _, text := range []string{insert, "select", "values (1)", "select 1 from t, t", "select * from (select 1) x", "insert into t select", "insert into t (v) table t returning *",
 		"with i as (delete from t) select x from i", "insert into t (v, id) values (1) returning id", "update t set (id, v) = (nextval('s'), 1) returning id",
-		"insert into t (v) select 1, 2 returning id", "declare c cursor for select now(), currval(v) from t", "call f(now())", "select * from now()"} {
-		f.Add(text)
+		"insert into t (v) select 1, 2 returning id", "declare c cursor for select now(), currval(v) from t", "call f(now())", "select * from now()",
+		"insert into t default values returning with (new as n) n::text, to_json(n) -> 'id', array[id], 'a' || id, row(n.*)",
+		"with i as (insert into t values (default), (default) returning *) select json_agg(i), array_agg(i), (select string_agg(id::text, ',') from i) from i join t using (v)"} {
+		f.Add(text, "7")
+		f.Add(text, `{"(7,\"a\",)"}`)
 	}
-	f.Fuzz(func(t *testing.T, text string) {
+	f.Fuzz(func(t *testing.T, text, shown string) {
 		x := begin(t)
 		if len(x.scope.Analyze([]byte(text), x.scope.Lexing).Statements) == 1 {
 			x.run("insert into t (v) values ('a')")
-			x.run(text, "7")
+			x.run(text, shown)
 			x.Began([]byte("\x00\x03 times"))
 			x.Rewind(x.output)
 			x.keepsTime, x.keepsDoubtful = true, true

@@ -60,7 +60,7 @@ func (s *Session) planPiece(stmts []effects.Statement) (*generated.Plan, bool) {
 	if !w.values.Keeps() || w.Script.Sets() != nil || w.skips(&stmts[0]) {
 		return nil, true
 	}
-	return s.planValues(s.valuesRun().Describe(w.Script.Query(), &stmts[0], w.Script.Next(), s.statementText(w.Script.Next()), nil), nil, s.told.Lexing)
+	return s.planValues(s.valuesRun().Describe(w.Script.Query(), &stmts[0], w.Script.Next(), s.statementText(w.Script.Next()), nil), s.told.Lexing)
 }
 
 // planBound is planPiece for a Bind.
@@ -68,16 +68,16 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 	if w := s.w; !w.values.Keeps() || len(stmts) != 1 || w.skips(&stmts[0]) {
 		return nil, true
 	}
-	return s.planValues(s.valuesRun().Describe(st.Query, &stmts[0], 0, samevalues.BoundText(st), bind), st.ParameterTypes(), st.Parsed.Lexing)
+	return s.planValues(s.valuesRun().Describe(st.Query, &stmts[0], 0, samevalues.BoundText(st), bind), st.Parsed.Lexing)
 }
 
-func (s *Session) planValues(st generated.Statement, types []uint32, lexing effects.Lexing) (*generated.Plan, bool) {
+func (s *Session) planValues(st generated.Statement, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
 	scope := s.scope(lexing)
 	if st.Query != nil && st.Query.Narrowed() {
 		scope.Sight = s.sight()
 	}
-	plan := w.values.Plan(st, types, scope)
+	plan := w.values.Plan(st, scope)
 	if plan.Made() && plan.Rewritten() != nil && st.Effects.ShowsText {
 		s.fail(failure.NotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
 		return nil, false

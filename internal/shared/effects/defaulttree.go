@@ -52,8 +52,10 @@ func (l *loader) readDefault(tree []byte) (_ Column, isCurrval bool) {
 	switch name := l.builtinCalled(e); {
 	case (name == "nextval" || name == "currval") && len(e.args[0].datum) == 8:
 		return Column{Sequence: uint32(binary.NativeEndian.Uint64(e.args[0].datum))}, name == "currval"
-	case l.makesUUID(e), e.tag == "COERCEVIAIO" && parseOID(e.fields["resulttype"]) == typeText && l.makesUUID(e.args[0]):
-		return Column{UUID: true}, false
+	case l.makesUUID(e):
+		return Column{UUID: name != UUID7, UUID7: name == UUID7}, false
+	case e.tag == "COERCEVIAIO" && parseOID(e.fields["resulttype"]) == typeText && l.makesUUID(e.args[0]):
+		return Column{UUID: l.builtinCalled(e.args[0]) != UUID7, UUID7: l.builtinCalled(e.args[0]) == UUID7}, false
 	}
 	if sql := l.clockSQL(e); e.tag != "CONST" && !strings.Contains(sql, sqltext.Hole) {
 		return Column{Clock: sql}, false
@@ -68,7 +70,7 @@ func (l *loader) builtinCalled(e *expression) string {
 const uuidFunctionsQuery = `select oid from pg_proc where proname in ('gen_random_uuid', 'uuid_generate_v4') and prolang = 13`
 
 func (l *loader) makesUUID(e *expression) bool {
-	return MakesUUID(l.builtinCalled(e)) || slices.Contains(l.uuidFunctions, parseOID(e.fields["funcid"]))
+	return MakesUUID(l.builtinCalled(e)) && len(e.args) == 0 || slices.Contains(l.uuidFunctions, parseOID(e.fields["funcid"]))
 }
 
 // clockKeywords is in the order of SQLValueFunctionOp.

@@ -31,6 +31,8 @@ const (
 	RanksNumbers
 	// StoresAsGiven means that it puts an id only into the column whose default makes that.
 	StoresAsGiven
+	// StoresUUID7 means that it may put such a UUID into a row or a setting. A new one is greater than all before it.
+	StoresUUID7
 )
 
 // wallClocks read the time without being of TransactionTime.
@@ -225,7 +227,7 @@ func (u *unit) generates(column string) bool {
 }
 
 func (u *unit) makesUUID(column string) bool {
-	return u.Layout != nil && slices.Contains(u.Layout.Generated, Column{Name: column, UUID: true})
+	return u.Layout != nil && slices.ContainsFunc(u.Layout.Generated, func(c Column) bool { return c.Name == column && c.MakesUUID() })
 }
 
 // mayBeStored reports whether a node may give what a row, a variable or a setting holds.

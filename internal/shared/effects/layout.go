@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strconv"
@@ -14,9 +15,13 @@ type Column struct {
 	Name     string `json:"n"`
 	Sequence uint32 `json:"q,omitempty"` // its default is exactly the next value of this one
 	UUID     bool   `json:"u,omitempty"` // or exactly a random UUID
+	UUID7    bool   `json:"7,omitempty"` // or exactly one of version 7
 	Clock    string `json:"t,omitempty"` // or this SQL, which depends only on the transaction's time
 	Computed bool   `json:"c,omitempty"` // it is computed from the others
 }
+
+// MakesUUID reports whether its default is one of either kind.
+func (c Column) MakesUUID() bool { return c.UUID || c.UUID7 }
 
 // layout is what a replay must know of a table to give such columns their values. A table with rules has none.
 type layout struct {
@@ -25,16 +30,19 @@ type layout struct {
 	Before    []nodeID `json:"b,omitempty"` // the functions of its BEFORE INSERT row triggers
 	Columns   []byte   `json:"m,omitempty"` // as in a unit, for an engine that has no pg_catalog. Only Generated then draws.
 
+	Descends bool `json:"d,omitempty"` // it is no table, but such a sequence
+
 	Unique map[string][]string `json:"u,omitempty"` // the columns of its unique constraints and of its primary key, unless that has the usual name
 }
 
 const layoutQuery = `select c.oid, (select string_agg(tgfoid::text, ' ' order by t.oid) from pg_trigger t
-		where tgrelid = c.oid and tgtype & 7 = 7 and tgenabled <> 'D' and tgfoid >= 16384)
-	from pg_class c where c.oid WANTED and relkind in ('r', 'p') and relpersistence = 'p' and not exists (select from pg_rewrite where ev_class = c.oid)`
+		where tgrelid = c.oid and tgtype & 7 = 7 and tgenabled <> 'D' and tgfoid >= 16384), relkind = 'S'
+	from pg_class c where c.oid WANTED and (relkind in ('r', 'p') and relpersistence = 'p' and not exists (select from pg_rewrite where ev_class = c.oid)
+		or relkind = 'S' and (select seqincrement < 0 from pg_sequence where seqrelid = c.oid))`
 
 func (l *loader) layout(r row) {
 	if u := l.units[l.action(r.oid(0), actRead)]; u != nil {
-		u.Layout = &layout{}
+		u.Layout = &layout{Descends: r.flag(2)}
 		for oid := range strings.FieldsSeq(r.text(1)) {
 			u.Layout.Before = append(u.Layout.Before, nodeOf(ofFunction, parseOID(oid), functionCall))
 		}
@@ -69,9 +77,12 @@ func builtLayout(columns []Column) *layout {
 	return built
 }
 
+// UUID7 is the function whose UUIDs begin with the time.
+const UUID7 = "uuidv7"
+
 // MakesUUID reports whether a function of that name gives a random UUID.
 func MakesUUID(function string) bool {
-	return function == "gen_random_uuid" || function == "uuidv4" || function == "uuid_generate_v4"
+	return function == "gen_random_uuid" || function == "uuidv4" || function == "uuid_generate_v4" || function == UUID7
 }
 
 func (w *walker) noteGenerator(keepable, uuid bool) {
@@ -87,7 +98,7 @@ func (w *walker) generatedBut(given []string, r *relation) (all bool) {
 		return false
 	}
 	for _, column := range table.Generated {
-		w.noteGenerator(!column.Computed, column.UUID) // it may be given as DEFAULT
+		w.noteGenerator(!column.Computed, column.MakesUUID()) // it may be given as DEFAULT
 		switch {
 		case table.Columns == nil || slices.Contains(given, column.Name):
 		case column.Sequence != 0:
@@ -151,9 +162,15 @@ func (s Scope) Sequences(regclass string) (oids []uint32) {
 	return oids
 }
 
-// IsPlain reports whether no function of that name runs a user's code.
-func (s Scope) IsPlain(function string) bool {
-	return !newAnalysis(s.catalog).anyActs(s.catalog.named(function).functions)
+// Descends reports whether a sequence does.
+func (s Scope) Descends(sequence uint32) bool {
+	u := s.catalog.unit(nodeOf(ofRelation, sequence, actRead))
+	return u != nil && u.Layout != nil && u.Layout.Descends
+}
+
+// IsPlain reports whether no function or operator of that name runs a user's code, nor any cast to a type of that name.
+func (s Scope) IsPlain(name string) bool {
+	return !newAnalysis(s.catalog).anyActs(slices.Concat(s.catalog.named(name).functions, s.catalog.operators[name], s.catalog.casts[name]))
 }
 
 // Target is the table of a write. It stands for several if the name may, and they are alike.
@@ -173,7 +190,7 @@ func (s Scope) Target(schema, name string) *Target {
 		return a == b
 	}
 	if len(tables) == 0 || slices.ContainsFunc(tables, func(u *unit) bool {
-		return u.Layout == nil || !slices.Equal(u.columnNames(), tables[0].columnNames()) || !slices.Equal(u.Key, tables[0].Key) ||
+		return u.Layout == nil || u.Sequence || !slices.Equal(u.columnNames(), tables[0].columnNames()) || !slices.Equal(u.Key, tables[0].Key) ||
 			!slices.EqualFunc(u.Layout.Generated, tables[0].Layout.Generated, alike)
 	}) {
 		return nil
@@ -232,6 +249,15 @@ func (t *Target) Place(column string) int {
 		return at
 	}
 	return -1
+}
+
+// Has reports whether the column at a place may have that name.
+func (t *Target) Has(place int, column string) bool {
+	columns := t.tables[0].Columns
+	if columns == nil {
+		columns = t.tables[0].Layout.Columns
+	}
+	return bytes.HasPrefix(columns[place*2*shortHashSize:], shortHash(column))
 }
 
 // SequencesOf returns those that the default of a column may draw on.

@@ -57,6 +57,7 @@ var (
 	hidesText         = databaseUnit.at(14)
 	readsQueryText    = databaseUnit.at(15)
 	cascadesWithin    = databaseUnit.at(16)
+	makesUUID7        = databaseUnit.at(17)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -99,6 +100,8 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.fresh |= ComparesTimes
 	case disguisesFresh:
 		r.fresh |= DisguisesFresh
+	case makesUUID7:
+		r.fresh |= StoresUUID7
 	case ranksFresh:
 		r.fresh |= RanksFresh
 	default:

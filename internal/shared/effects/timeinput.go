@@ -64,6 +64,7 @@ type timeScope struct {
 	nodes     []any
 	variables map[string][]timeness
 	aliases   map[string][]*pg.Node // the values of the columns that its queries name; nil for one that is not followed
+	inFrom    []*pg.Node            // calls whose columns have only what their arguments have
 	opaque    bool                  // some columns have names that are not known
 	unparsed  bool
 }
@@ -87,15 +88,46 @@ func (s *timeScope) addSQL(text sqltext.Scanner) (tree *pg.Node) {
 			return nil
 		}
 		var visit func(any)
+		followed := map[any]bool{}
 		visit = func(node any) {
+			if from, is := node.(*pg.RangeFunction); is && s.follows(from, src) {
+				followed[from], followed[from.Alias], followed[soleCall(from).GetFuncCall()] = true, true, true
+			}
 			eachChild(node, visit)
-			spell(node, src)
-			s.noteAliases(node)
+			if spell(node, src); !followed[node] {
+				s.noteAliases(node)
+			}
 			s.nodes = append(s.nodes, node)
 		}
 		visit(tree)
 	}
 	return tree
+}
+
+// soleCall returns that of an item of FROM, unless it has several.
+func soleCall(from *pg.RangeFunction) *pg.Node {
+	if len(from.Functions) != 1 {
+		return nil
+	}
+	return from.Functions[0].GetList().Items[0]
+}
+
+// follows takes a function in FROM that only passes on what it is given, and lets all the names of its columns stand for the call.
+func (s *timeScope) follows(from *pg.RangeFunction, src *source) bool {
+	call := soleCall(from)
+	function := src.resolve(lastName(call.GetFuncCall().GetFuncname()))
+	if !passesOn[function] || from.Coldeflist != nil || len(s.catalog.named(function).functions) > 0 {
+		return false
+	}
+	names := []string{function, "value", src.resolve(from.Alias.GetAliasname())}
+	for _, column := range from.Alias.GetColnames() {
+		names = append(names, src.resolve(column.GetString_().GetSval()))
+	}
+	for _, name := range names {
+		s.aliases[name] = append(s.aliases[name], call)
+	}
+	s.inFrom = append(s.inFrom, call)
+	return true
 }
 
 // spell gives a node of a canonical tree its real name.
@@ -164,6 +196,7 @@ func (s *timeScope) typeOf(name *pg.TypeName) timeness {
 
 // converts reports whether the scope's SQL may make a time from text.
 func (s *timeScope) converts() bool {
+	s.opaque = s.opaque || s.mayBeText(s.inFrom...) // the fields of a row among their results have names of their own
 	return s.unparsed || slices.ContainsFunc(s.nodes, func(node any) bool {
 		switch n := node.(type) {
 		case *pg.TypeCast:
@@ -203,7 +236,8 @@ var (
 	// textless functions give a time or a number whatever their arguments, and passesOn ones a value of their arguments'.
 	textless = setOf(`now transaction_timestamp statement_timestamp clock_timestamp date_trunc date_bin date_add date_subtract timezone
 		to_timestamp to_date make_date make_time make_timestamp make_timestamptz make_interval count sum avg nextval`)
-	passesOn = setOf(`min max lower upper unnest array_agg`)
+	passesOn = setOf(`min max lower upper unnest array_agg json_build_array jsonb_build_array json_array_elements jsonb_array_elements
+		json_array_elements_text jsonb_array_elements_text json_populate_record jsonb_populate_record json_populate_recordset jsonb_populate_recordset`)
 )
 
 // mayBeText reports whether one of some values may have text in it that is neither a constant nor bound by the client.
@@ -222,7 +256,7 @@ func (s *timeScope) mayBeText(values ...*pg.Node) bool {
 			return s.typeOf(n.TypeCast.TypeName) != onlyTime && (n.TypeCast.TypeName.Typmods != nil || s.mayBeText(n.TypeCast.Arg))
 		case *pg.Node_AExpr: // jsonb has a minus
 			operator := lastName(n.AExpr.Name)
-			return operator != "+" && (operator != "-" && n.AExpr.Kind != pg.A_Expr_Kind_AEXPR_NULLIF || s.mayBeText(n.AExpr.Lexpr))
+			return operator != "+" && (operator != "-" && operator != "->" && operator != "->>" && n.AExpr.Kind != pg.A_Expr_Kind_AEXPR_NULLIF || s.mayBeText(n.AExpr.Lexpr))
 		case *pg.Node_FuncCall:
 			name := lastName(n.FuncCall.Funcname)
 			return len(s.catalog.named(name).functions) > 0 && !s.returnsOnlyTime(name) ||

@@ -1,0 +1,97 @@
+package commit
+
+import (
+	"slices"
+	"testing"
+
+	"holdfast/internal/proxy/replay"
+)
+
+const (
+	addDoc    = "with x as (insert into doc (v) values ('a') returning *) "
+	addTwo    = "with x as (insert into doc (v) values ('a'), ('b') returning *) "
+	withDocs  = "with x as (select * from doc order by v) "
+	uuid7s    = "create table keyed (id uuid primary key default uuidv7(), v text, at timestamptz default now());"
+	apiInsert = `WITH pgrst_source AS (INSERT INTO "doc"("v") SELECT "pgrst_body"."v" FROM (SELECT $1::json AS json_data) pgrst_payload,
+		LATERAL (SELECT CASE WHEN json_typeof(pgrst_payload.json_data) = 'array' THEN pgrst_payload.json_data ELSE json_build_array(pgrst_payload.json_data) END AS val) pgrst_uniform_json,
+		LATERAL (SELECT * FROM json_to_recordset(pgrst_uniform_json.val) AS _("v" text, "at" timestamptz)) pgrst_body RETURNING "doc".*) `
+	apiReply = `SELECT '' AS total_result_set, pg_catalog.count(_postgrest_t) AS page_total, array[]::text[] AS header, coalesce(json_agg(_postgrest_t), '[]')::character varying AS body,
+		nullif(current_setting('response.headers', true), '') AS response_headers FROM (SELECT "doc".* FROM "pgrst_source" AS "doc") _postgrest_t`
+)
+
+// shaped is a transaction that is shown its new rows of doc by a query of x. The same query of what is stored must give the same.
+func shaped(name, write, query string) generating {
+	return generating{name: name, before: []string{"Run " + write + query + " <- =>binary | Sync"}, stored: "Run " + withDocs + query + " <- =>binary | Sync"}
+}
+
+var wrapped = []generating{
+	{name: "an API server", stored: "Query with pgrst_source as (select * from doc order by v) " + apiReply,
+		before: []string{"Run " + apiInsert + apiReply + ` <- [{"v":"a"},{"v":"b"}] | Sync`}},
+	{name: "a row that is sent back", stored: "Query select doc::text from doc; select to_json(json_build_array(id)) from doc where false", before: []string{
+		"Query with x as (insert into doc (v) values ('a') returning *) select (case when x is null then null else x end)::text from x",
+		"Run with x as (select (str::doc).* from unnest($1::text[]) str) select to_json(json_build_array(x.id)) from x where false <- {\"(1,,a,2020-01-01)\"} | Sync"}},
+	shaped("a row", addTwo, "select x from x"),
+	shaped("rows in an array", addTwo, "select array_agg(x) from x"),
+	shaped("JSON within a subquery", addTwo, "select coalesce(json_agg(root), '[]') from (select row_to_json((select e from (select b.id as key, b.u) e)) as root from x b) r"),
+	shaped("jsonb that is edited", addDoc, `select jsonb_strip_nulls(to_jsonb(x) - 'v') || '{"n": 1}' || jsonb_build_object('m', 2) from x`),
+	shaped("one object", addDoc, "select coalesce(json_agg(x) -> 0, 'null') from x"),
+	shaped("sorted anew", addTwo, "select id from x order by id desc"),
+	shaped("renamed", addTwo, "select to_json(y) from x y (u, id)"),
+	shaped("a number in a text", addTwo, "select 'INV-' || lpad(id::text, 6, '0') || '-' || v, format('/docs/%s?v=%s', u, v) from x"),
+	shaped("arithmetic", addTwo, "select 2 * id + 1000, string_agg(u::text, ',') from x group by id order by id"),
+	{name: "a parent and its children", stored: "Query select json_build_object('id', id, 'children', (select json_agg(c order by id) from child c)) from t", before: []string{
+		`Query with p as (insert into t (v) values ('a') returning id), c as (insert into child (parent) select id from p, generate_series(1, 2) returning *)
+			select json_build_object('id', p.id, 'children', (select json_agg(c) from c)) from p`}},
+	{name: "a parent's id in its child", stored: "Query select child.id, t.id from child, t", before: []string{
+		"Query with p as (insert into t (v) values ('a') returning id) insert into child (parent) select id from p returning *"}},
+	{name: "joined to a table", admin: "insert into stamp values ('a')", stored: "Query select to_json(doc), s.v from doc, stamp s",
+		before: []string{"Query " + addDoc + "select to_json(x), s.v from x join stamp s on s.v = x.v"}},
+	{name: "an upsert in JSON", admin: "insert into t values (-1, 'b')", stored: "Query select json_agg(t order by v) from t",
+		before: []string{"Query with t as (insert into t (v) values ('a'), ('b'), ('c') on conflict (v) do update set n = 1 returning *) select json_agg(t) from t"}},
+	{name: "an update in JSON", admin: "insert into doc (v) values ('a')", stored: "Query select to_jsonb(doc) from doc",
+		before: []string{"Query with x as (update doc set u = gen_random_uuid(), at = now() returning *) select to_jsonb(x) from x"}},
+	{name: "calls in JSON", before: []string{"Query select json_build_object('id', nextval('s'), 'u', gen_random_uuid(), 'at', now())"}, holds: "select nextval('s') > 1"},
+	{name: "a call in a CTE", stored: allOfT, before: []string{"Query with k as (select nextval('s') n) insert into t (id) select n from k returning id"}},
+	{name: "read back in JSON", stored: "Query select json_agg(doc) from doc", before: []string{"Query insert into doc (v) values ('a')", "Query select json_agg(d) from doc d where v = 'a'"}},
+	{name: "lastval in JSON", stored: "Query select json_build_array(id) from t", before: []string{"Query insert into t (v) values ('a')", "Query select json_build_array(lastval())"}},
+
+	{name: "new", needs18: true, stored: "Query select null, null, null, null, * from doc", before: []string{"Query insert into doc (v) values ('a') returning old.*, new.*"}},
+	{name: "new by another name", needs18: true, stored: "Query select null, to_json(doc) from doc",
+		before: []string{"Run with x as (insert into doc (v) values ($1) returning with (old as new, new as n) new.id, to_json(n)) select * from x <- a | Sync"}},
+	{name: "uuidv7", needs18: true, admin: uuid7s, stored: "Query select id from keyed where v < 'c' order by v",
+		before: []string{"Query insert into keyed (v) values ('a'), ('b') returning id"}, after: []string{"Query insert into keyed (v) values ('c')"},
+		holds: "select array_agg(v order by id) = '{a,b,c}' and bool_and(uuid_extract_timestamp(id) >= date_trunc('milliseconds', at)) from keyed"},
+	{name: "uuidv7 sorted anew", needs18: true, admin: uuid7s, holds: "select array_agg(v order by id) = '{a,b}' from keyed", stored: "Query select id from keyed order by id desc",
+		before: []string{"Query with x as (insert into keyed (v) values ('a'), ('b') returning id) select id from x order by id desc"}},
+}
+
+// In each of these, the reply has something that looks like the new id, and is not.
+var lookalikes = []generating{
+	{name: "the greater of two", holds: "select id <> 1000 from doc", before: []string{insertOne, "Query " + addDoc + "select greatest(id, 1000) from x"}},
+	{name: "a key that comes twice", holds: "select id <> 1000 from doc", before: []string{insertOne, "Query " + addDoc + "select to_jsonb(y) from (select id, 1000 as id from x) y"}},
+	{name: "a key that is overwritten", holds: "select id <> 1000 from doc", before: []string{insertOne, "Query " + addDoc + `select jsonb_build_object('id', id) || '{"id": 1000}' from x`}},
+	{name: "a key that is removed", holds: "select id <> 1000 from doc", before: []string{insertOne, "Query " + addDoc + `select '{"id": 1000}' || (jsonb_build_object('id', id) - 'id') from x`}},
+	{name: "an inner name", admin: "insert into child (parent) values (1)", holds: "select id <> 1 from doc", before: []string{"Query " + addDoc + "select (select id from child) from x"}},
+	{name: "a column named like the row", admin: "create view named as select '(1000,)'::text x", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select x from x, named"}},
+	{name: "a merged column", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select id from x right join (select 1000 id) y using (id)"}},
+	{name: "a text that can be cut in two ways", refused: replay.RepliesDiffer, before: []string{"Query " + addDoc + "select id::text || length(v) from x"}},
+	{name: "a text that is cut short", admin: "alter sequence doc_id_seq restart 1234567", holds: "select id > 1234567 from doc", before: []string{"Query " + addDoc + "select lpad(id::text, 2, '0') from x"}},
+	{name: "a user's function", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select array_to_json(id) from x"},
+		admin: "create function array_to_json(int8) returns json language sql as $$ select '1000'::json $$"},
+	{name: "some of an update's rows", admin: "insert into doc (v) values ('a'), ('b')", refused: replay.ShowsGenerated,
+		before: []string{"Query with x as (update doc set u = gen_random_uuid() returning u) select u from x limit 1"}},
+	{name: "some of an insert's rows", refused: replay.ShowsGenerated, before: []string{"Query " + addTwo + "select id from x where v = 'b'"}},
+	{name: "given and drawn ids, sorted", refused: replay.ShowsGenerated,
+		before: []string{"Query with x as (insert into t values (default, 'a'), (-5, 'b') returning id) select id from x order by id"}},
+	{name: "a descending sequence, sorted", admin: "alter sequence doc_id_seq increment -1 restart 900", refused: replay.ShowsGenerated, before: []string{"Query " + addTwo + "select id from x order by id"}},
+	{name: "a bound row says now", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp select (s::stamp).* from unnest($1::text[]) s <- {\"(a,n\\\\ow)\"} | Sync"}},
+	{name: "bound text says now", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp select ($1::text::stamp).* <- (a,now) | Sync"}},
+	{name: "old", needs18: true, admin: "insert into t values (-1, 'b')", holds: "select count(*) = 2 and max(id) > 0 from t",
+		before: []string{"Query insert into t (v) values ('b'), ('a') on conflict (v) do update set n = 1 returning old.id"}},
+	{name: "an unseen uuidv7 came first", needs18: true, admin: uuid7s + "create function log() returns void language sql as 'insert into keyed (at) values (null)'", refused: replay.ValuesReordered,
+		before: []string{"Query select log()", "Query insert into keyed default values returning id"}},
+}
+
+func TestReplayFindsValuesWithinReplies(t *testing.T) {
+	replayEach(t, slices.Concat(wrapped, lookalikes))
+}
