@@ -6,8 +6,8 @@ package cost
 
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
-	"lib/pq's read":            {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},
-	"write prepared each time": {added: 3, parses: 1, plans: 1, packets: 2, rounds: 1},
+	"lib/pq's read":            {added: 2, parses: 1, plans: 1, packets: 3, frontiers: 2, rounds: 2},
+	"write prepared each time": {added: 3, parses: 1, packets: 3, rounds: 2},
 	"advisory lock":            {added: 15, packets: 6, frontiers: 2, rounds: 2},
 	"tried lock":               {added: 17, parses: 2, plans: 2, packets: 6, frontiers: 2, rounds: 2},
 	"Npgsql's reset":           {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,40 +8,27 @@ import (
 	"holdfast/test/pgtest"
 )
 
-func TestAKnownParseNeedsNoBackendAndMeetsChangesOnADirectConnection(t *testing.T) {
+func TestARepeatedParseMeetsChangesOnADirectConnection(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		r := startRig(t, version)
-		r.tap.Requests()
-		primary := r.cluster.PrimaryNode(t).DSN
-		admin, client := pgtest.Connect(t, primary), pgtest.Connect(t, r.proxies[0])
+		admin, client := pgtest.Connect(t, r.cluster.PrimaryNode(t).DSN), pgtest.Connect(t, r.proxies[0])
 		admin.Exec(t, "create schema s; create table s.t as select 1 n; grant usage on schema s to clerk; grant select on s.t to public")
 		const text = "select * from s.t"
-		names := 0
-		// known returns the name of a statement whose Parse no server has seen.
-		known := func() (name string) {
-			testkit.Eventually(t, "the proxy answers the Parse", func() error {
-				names++
-				name = fmt.Sprint("s", names)
-				r.tap.Requests()
-				_, err := client.Must("Parse " + name + " " + text + " | Describe S " + name + " | Sync")
-				if err == nil && r.tap.Requests().Packets > 0 {
-					return errors.New("a server does")
-				}
-				return err
-			})
-			return name
+		const step = "Parse - " + text + " | Describe S - | Sync"
+		repeat := func(step string) {
+			for range 20 {
+				_, err := client.Do(step)
+				testkit.Must(t, err)
+			}
 		}
 		for _, change := range []string{
 			"alter table s.t add m text", "alter table s.t rename m to k", "alter table s.t alter n type bigint",
 			"create domain s.d as text; alter table s.t alter k type s.d", "alter table s.t rename to old; create view s.t as select n from s.old; grant select on s.t to public",
 			"create or replace view s.t as select n, k from s.old", "alter schema s rename to gone", "alter schema gone rename to s",
 		} {
-			if change != "alter schema gone rename to s" {
-				known()
-			}
+			repeat(step)
 			admin.Exec(t, change)
-			const step = "Parse - " + text + " | Describe S - | Sync"
 			want, err := admin.Do(step)
 			testkit.Must(t, err)
 			got, err := client.Do(step)
@@ -52,15 +37,24 @@ func TestAKnownParseNeedsNoBackendAndMeetsChangesOnADirectConnection(t *testing.
 			}
 		}
 		// Every backend may have a copy, which the server would not check again.
-		shared := known()
+		_, err := client.Must("Parse shared " + text + " | Describe S shared | Sync")
+		testkit.Must(t, err)
 		for range 20 {
-			wantRows(t, client, "Call "+shared+" | Sync", "1 NULL")
+			wantRows(t, client, "Call shared | Sync", "1 NULL")
 		}
-		name := known()
-		admin.Exec(t, "revoke clerk from alice")
-		replies, err := client.Do("Call " + name + " | Sync")
-		if testkit.Must(t, err); replies.Failure() != "ERROR 42501" {
-			t.Errorf("without the right to the schema, its first run gives\n%s", replies)
+		for _, change := range [][2]string{
+			{"revoke usage on schema s from clerk", "grant usage on schema s to clerk"},
+			{"revoke clerk from alice", "grant clerk to alice"},
+		} {
+			for _, name := range []string{"-", "named"} {
+				repeat(step)
+				admin.Exec(t, change[0])
+				replies, err := client.Do("Parse " + name + " " + text + " | Describe S " + name + " | Sync")
+				if testkit.Must(t, err); replies.Failure() != "ERROR 42501" {
+					t.Fatalf("after %s, the Parse of %s gives\n%s", change[0], name, replies)
+				}
+				admin.Exec(t, change[1])
+			}
 		}
 	})
 }

@@ -33,13 +33,13 @@ func (s *Session) keptItsColumns(st *session.Statement) bool {
 }
 
 // doubtColumns has a backend that prepares a statement again describe it before it runs, if its names may have come to mean other objects.
-// Otherwise it runs at once, and other columns cost the backend. So a write does not run on another session's description either.
+// Otherwise it runs at once, and other columns cost the backend.
 func doubtColumns(s *Session, st *session.Statement) {
 	now := s.eagerSettings().Context
 	if s.mayHaveOwnObjects() || s.w.delta.Touches(outline.AffectsParsing) {
 		now++
 	}
-	if now != st.Namespace || st.Presumed && !st.HasNoRows() && effects.AnyOf(st.Query.Statements, effects.Writes) {
+	if now != st.Namespace {
 		st.Namespace, st.Checked = now, 0
 	}
 }

@@ -47,10 +47,6 @@ func (s *Session) parse(msg []byte) {
 	}
 	s.notePrepared(q, text, len(msg))
 	draft := session.Statement{Text: text, Types: body.Rest}
-	question := questionOf(s, name, &draft, q)
-	if question != 0 && !taken && answersParse(s, name, &draft, q, question) {
-		return
-	}
 	local := w.locally(&draft, q)
 	if !local && !w.started && s.mayParseLater(len(msg), q) {
 		local = true
@@ -77,7 +73,6 @@ func (s *Session) parse(msg []byte) {
 	if len(name) == 0 {
 		s.statements.Put("", nil) // a Parse that fails drops the old one too
 	}
-	prepared.Ask(st, question, s.backend.changesSeen() == s.class.db.Changes())
 	s.backend.statements.Prepare((*preparing)(s), st, exchange.Client)
 	s.noteColumns(st)
 	s.statements.Put(string(name), st)

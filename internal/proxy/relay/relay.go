@@ -47,7 +47,6 @@ import (
 	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/relay/pids"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reported"
 	"holdfast/internal/proxy/relay/rounds"
@@ -137,18 +136,17 @@ type Relay struct {
 	rounds   rounds.Voters
 	reaches  route.Reaches
 
-	sessions     map[control.CancelKey]*Session
-	classes      map[login.Key]*class
-	databases    map[string]*database
-	expiring     expiry.Timers[*Session]
-	movers       takeover.Movers[*Session]
-	numbering    pids.Numbering
-	signals      signals.Queue[*Session]
-	hubs         map[hubKey]*hub
-	reported     reported.Shared
-	own          exchange.Statements
-	descriptions prepared.Descriptions[*class]
-	texts        bounded.Texts // names and values of settings
+	sessions  map[control.CancelKey]*Session
+	classes   map[login.Key]*class
+	databases map[string]*database
+	expiring  expiry.Timers[*Session]
+	movers    takeover.Movers[*Session]
+	numbering pids.Numbering
+	signals   signals.Queue[*Session]
+	hubs      map[hubKey]*hub
+	reported  reported.Shared
+	own       exchange.Statements
+	texts     bounded.Texts // names and values of settings
 
 	active    []*Session // those that have work
 	spare     []*work

@@ -163,9 +163,6 @@ func (s *Session) read(e *expect, msg []byte) {
 // notice takes a NoticeResponse that came while the backend worked on e.
 func (s *Session) notice(e *expect, msg []byte) {
 	w := s.w
-	if e.sent == wire.Parse && e.st != nil && e.role == exchange.Client {
-		prepared.Unask(e.st)
-	}
 	switch kind := failure.NoticeOf(msg); {
 	case kind == failure.WaitCut:
 		if w.commit.Run(replay.Risk{Barrier: true}); e.role == exchange.Epilogue {

@@ -173,16 +173,6 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	if st.Shape == 0 && s.backend.statements.Unnamed() == st {
 		return "", true // until it is described, the one under its alias may have other columns
 	}
-	if st.Presumed {
-		if s.backend.statements.Verify((*preparing)(s), st) && len(bind) > 0 {
-			s.askLoadTime(name, st, w.unread())
-		}
-		if st.Checked == s.class.db.Changes() {
-			return "", true
-		}
-		w.checking = st // as below
-		return "", s.caughtUp()
-	}
 	var had bool
 	if b, to := &s.backend.statements, (*preparing)(s); st.Alias == "" || len(bind) == 0 {
 		had = b.Ensure(to, st, exchange.Support)
@@ -202,7 +192,6 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 func (s *Session) described(e *expect, types, description []byte) {
 	w, st, shape := s.w, e.st, session.ShapeOf(types, description)
 	s.backend.statements.Described(e.name, st, shape)
-	s.r.descriptions.Learn(s.class, st, types, description, s.r.now)
 	switch {
 	case st.Shape == 0:
 		st.Describe(types, description)

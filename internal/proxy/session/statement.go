@@ -48,10 +48,6 @@ type Statement struct {
 	Columns []byte
 	// Beside says that a backend has first parsed it under no name, having another under its Alias.
 	Beside bool
-	// Presumed says that its Shape is that of an equal statement, and no backend has parsed it yet.
-	Presumed bool
-	// Question is what its first description will answer for others, or zero.
-	Question uint64
 	// Since is the count of changes to the catalog when the client prepared it, and Checked that at which Shape was last seen to hold.
 	Since, Checked uint64
 	// Namespace identifies the state of the session for which Checked holds.

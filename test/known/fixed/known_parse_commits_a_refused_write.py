@@ -1,7 +1,7 @@
 """A prepared statement whose names have come to mean a table with other columns gets 0A000 and does nothing, and its session lives.
 
 Versions: 15 and 18
-Steps: two sessions Parse and Describe the same statement, so that the proxy may answer the second. That one changes its search path,
+Steps: two sessions Parse and Describe the same statement. The second changes its search path,
 hides the table by a temporary one, or loses the right to the table's schema on a direct connection. Then it runs the statement.
 Expected: 0A000, no row, and the session still has its lock or its temporary table.
 """

@@ -52,18 +52,6 @@ func IsLastBeforeSync(input []byte) bool {
 	return false
 }
 
-// OnlyPrepares reports whether the client waits for the replies to the input before it binds or runs anything.
-func OnlyPrepares(input []byte) bool {
-	const mostMessages = 256 // each Parse asks
-	count := 0
-	for msg := range wire.Messages(input) {
-		if count++; count > mostMessages || msg[0] != wire.Parse && msg[0] != wire.Describe && msg[0] != wire.Close {
-			return msg[0] == wire.Sync || msg[0] == wire.Flush
-		}
-	}
-	return false
-}
-
 // SyncFollows reports whether the second message has come, and is a Sync.
 func SyncFollows(input []byte) bool {
 	seen := 0
