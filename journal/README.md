@@ -147,7 +147,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [An idle cluster](idle-cluster.md)
 - [Pools' resets are answered in the proxy](pool-resets.md)
 - [No scan of `pg_locks` for plain locks](counted-locks.md)
-- [A known Parse is answered in the proxy](known-parses.md)
+- [Every Parse goes to a server](known-parses.md)
+- [Code cannot execute a prepared command](executed-commands.md)
 - [A connection for each request](login-cost.md)
 - [A mix that ORMs would send](orm-mix.md)
 

@@ -260,8 +260,8 @@ Two model testers wrote none of it. All ran on starved cores.
 | A logical consumer made a stop wait 63 s and lose an unlogged table. The wait was new | [Fixed](unlogged-tables.md) |
 | An unlogged sequence went back after direct inserts | Fixed |
 | A stop beside a stopped standby waits 30 s and reports a loss | `stop_beside_a_stopped_standby_reports_a_loss` |
-| A write whose Parse the proxy had answered was committed, where PostgreSQL gives 0A000. That was new | Fixed: such a write is described before it first runs, which costs it a trip |
-| `EXECUTE` of a `RESET` that Parse had prepared lost the startup values | It is refused, but for `dynamic_execute_of_a_parsed_reset` |
+| A write whose Parse the proxy had answered was committed, where PostgreSQL gives 0A000. That was new | Fixed. The proxy [no longer answers such a Parse](known-parses.md) |
+| `EXECUTE` of a `RESET` that Parse had prepared lost the startup values | It is refused, [also within code](executed-commands.md) |
 | A definition that is changed and changed back under a statement loses what it set. So on ea48181 | `change_undone_under_a_statement` |
 
 One of them read the records of the README's losses and wrong answers, and agreed that stock PostgreSQL does the same or that a fix has failed, for all but three.

@@ -112,6 +112,7 @@ func (s *Session) readyForText(stmts []effects.Statement, bind []byte) {
 // session's statements read back behind the text. The backend's must be doubted once that has been sent.
 func (s *Session) watchStatements(stmts ...effects.Statement) {
 	s.w.holdings.text.sendAhead(s, stmts, false)
+	s.barStatements(stmts)
 	if !s.w.exposed.Any() { // or an earlier DEALLOCATE ALL would be covered up
 		s.backend.statements.Ensure((*preparing)(s), prepared.Sentinel, exchange.Support)
 	}

@@ -72,6 +72,9 @@ func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {
 	if s.lendIntrospection(needs, hidden, flags); slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
 		s.backend.statements.Expose((*preparing)(s), &s.statements, &s.w.exposed, false, false) // it may name one of another session's
 	}
+	if (flags|s.w.flags)&effects.Opaque != 0 || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Unseen }) {
+		s.barStatements(stmts)
+	}
 	if (bind == nil || len(bind) > 0) && s.class.db.OwesProof(stmts) && !s.provesAhead(stmts) {
 		s.proveProxy(exchange.Support)
 	}

@@ -13,6 +13,7 @@ import (
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/proxy/relay/setbatch"
+	"holdfast/internal/proxy/relay/startup"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -237,6 +238,15 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 	}
 	s.backend.statements.Mirror((*preparing)(s), st.Name, s.statements.Get([]byte(st.Name)))
 	return true
+}
+
+// barStatements comes just ahead of statements whose code may run dynamic SQL, or with none ahead of deferred triggers.
+func (s *Session) barStatements(stmts []effects.Statement) {
+	bound := s.w.executing
+	if s.w.Script.Active() {
+		bound = nil
+	}
+	s.backend.statements.Bar((*preparing)(s), stmts, bound, func(st effects.Statement) bool { return startup.MayUndo(&s.startup, &st) })
 }
 
 // executes returns the effects of the statement that an EXECUTE runs, if any.

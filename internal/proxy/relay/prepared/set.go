@@ -39,6 +39,7 @@ type Set struct {
 type held struct {
 	shape   uint64             // as the backend described it
 	doubted bool               // a statement that is not understood may have deallocated it, or its plan may be another's
+	barred  bool               // the barrier has its name: see Bar
 	used    uint64             // when, on the backend's count
 	since   uint64             // the changes to the catalog that the server had when it parsed it
 	st      *session.Statement // only for one under the client's own name
@@ -171,7 +172,7 @@ func (b *Set) Ensure(to Link, st *session.Statement, role exchange.Role) bool {
 // Mirror makes the backend agree with the session on one name, for SQL that
 // uses it: the backend may have another client's statement there. st is the session's, or nil.
 func (b *Set) Mirror(to Link, name string, st *session.Statement) {
-	if p := b.byName[name]; p != nil && !p.doubted && p.st == st {
+	if p := b.byName[name]; p != nil && !p.doubted && !p.barred && p.st == st {
 		return
 	}
 	b.makeRoom(to, name, exchange.Support)

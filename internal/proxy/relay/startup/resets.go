@@ -56,6 +56,13 @@ func Undoes(startup *session.Settings, st *effects.Statement) bool {
 	})
 }
 
+// MayUndo reports whether a query, or code that it runs, may do so for some of its parameters.
+func MayUndo(startup *session.Settings, st *effects.Statement) bool {
+	return startup.Len() > 0 && st.Hidden&effects.ResetsAllInCode != 0 || slices.ContainsFunc(st.Sets, func(set effects.Setting) bool {
+		return (set.Resets || set.MayBeNull || set.ValueParam != 0) && startup.Has(set.Name)
+	})
+}
+
 // Late is the settings that a class's code has been refused for, so that other sessions get such backends at once.
 type Late []string
 
