@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -66,11 +67,14 @@ func (m *treadmill) round() {
 		s.Receive(m.request)
 	}
 	for len(m.relay.active) > 0 {
-		m.now += 1000
+		m.now += 200 * time.Microsecond
 		if m.relay.Turn(); m.afterTurn != nil {
 			m.afterTurn()
 		}
 		for _, s := range m.servers {
+			if len(s.out) == 0 {
+				continue
+			}
 			m.buffer = m.buffer[:0]
 			for rest := s.out; len(rest) > 0; rest = rest[wire.Size(rest):] {
 				m.buffer = append(m.buffer, m.replies[rest[0]]...)
