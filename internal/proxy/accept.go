@@ -106,7 +106,7 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client) error {
 func (p *Proxy) cancelFromAfar(key control.CancelKey, by time.Time) bool {
 	const mostTurns = 64 // a client may never stop sending
 	for range mostTurns {
-		if !onLoop(p, func() bool { c := p.connOf(key); return c != nil && c.Unread() }) {
+		if !afterInput(p, func() bool { c := p.connOf(key); return c != nil && c.Unread() }) {
 			break
 		}
 	}
@@ -127,7 +127,7 @@ func (p *Proxy) connOf(key control.CancelKey) *netloop.Conn {
 
 // cancel acts on a CancelRequest, whichever proxy has the session.
 func (p *Proxy) cancel(key control.CancelKey) {
-	if onLoop(p, func() bool { return p.relay.Cancel(key) }) {
+	if afterInput(p, func() bool { return p.relay.Cancel(key) }) {
 		return
 	}
 	ctx, stop := context.WithTimeout(p.life, hold) // the request waits no longer for an agent

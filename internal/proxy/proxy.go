@@ -307,9 +307,14 @@ func (p *Proxy) serveHTTP() {
 
 // onLoop calls f on the event loop and returns its result, or the zero value
 // if the proxy stops first.
-func onLoop[T any](p *Proxy, f func() T) (result T) {
+func onLoop[T any](p *Proxy, f func() T) T { return resultOf(p, p.loop.Post, f) }
+
+// afterInput is onLoop for what must not overtake a request that has come.
+func afterInput[T any](p *Proxy, f func() T) T { return resultOf(p, p.loop.PostAfterInput, f) }
+
+func resultOf[T any](p *Proxy, post func(func()), f func() T) (result T) {
 	done := make(chan T, 1)
-	p.loop.Post(func() { done <- f() })
+	post(func() { done <- f() })
 	select {
 	case result = <-done:
 	case <-p.life.Done():

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxEvents   = 1024 // per turn; the kernel serves the rest first next time
+	maxEvents   = 1024 // per poll; the kernel serves the rest first next time
 	shortSleep  = 50 * time.Millisecond
 	maxSleep    = time.Hour
 	silentLimit = 5 * time.Second
@@ -25,12 +25,14 @@ const (
 type epoll struct {
 	loop                *Loop
 	fd, wakeFD, timerFD int
+	serversFD           int // a second set, of the dialled sockets alone, which is polled while there is a backlog
 
 	listeners  map[int]*epollListener // by descriptor
 	links      []*epollLink           // by descriptor
 	generation int32
 	polls      uint64
 	events     []unix.EpollEvent
+	backlog    backlog
 	input      []byte
 
 	started time.Time
@@ -47,8 +49,9 @@ func newNativeDriver(l *Loop) (driver, error) {
 		events: make([]unix.EpollEvent, maxEvents), input: make([]byte, readSize),
 		started: time.Now(), dialled: map[*epollLink]struct{}{}, silentLimit: silentLimit,
 	}
-	var errs [5]error
+	var errs [6]error
 	e.fd, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	e.serversFD, errs[5] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	e.wakeFD, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	e.timerFD, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	// Edge-triggered, so that neither has to be read.
@@ -63,7 +66,7 @@ func newNativeDriver(l *Loop) (driver, error) {
 }
 
 func (e *epoll) close() {
-	for _, fd := range []int{e.fd, e.wakeFD, e.timerFD} {
+	for _, fd := range []int{e.fd, e.serversFD, e.wakeFD, e.timerFD} {
 		_ = unix.Close(fd)
 	}
 }
@@ -87,7 +90,7 @@ func (e *epoll) attach(c *Conn, s *socket) (link, error) {
 	if err = errors.Join(err, dupErr); err != nil {
 		return nil, fmt.Errorf("adopt a socket: %w", err)
 	}
-	k, err := e.watch(c, own)
+	k, err := e.watch(c, own, s.dialled)
 	if err != nil {
 		return nil, err
 	}
@@ -98,9 +101,9 @@ func (e *epoll) attach(c *Conn, s *socket) (link, error) {
 }
 
 // watch makes fd the socket of c, and closes it on failure.
-func (e *epoll) watch(c *Conn, fd int) (*epollLink, error) {
+func (e *epoll) watch(c *Conn, fd int, dialled bool) (*epollLink, error) {
 	e.generation++
-	k := &epollLink{epoll: e, conn: c, fd: fd, generation: e.generation}
+	k := &epollLink{epoll: e, conn: c, fd: fd, generation: e.generation, dialled: dialled}
 	k.watching = k.wanted()
 	if err := k.control(unix.EPOLL_CTL_ADD); err != nil {
 		_ = unix.Close(fd)
@@ -122,30 +125,49 @@ func (e *epoll) wait(d time.Duration) error {
 		}
 		d = min(d, e.nextSweep-now)
 	}
-	timeout := 0
-	if d > 0 {
+	set, timeout := e.fd, 0
+	if !e.backlog.empty() {
+		set = e.serversFD
+	} else if d > 0 {
 		timeout = -1
 		if err := e.setAlarm(now, min(d, maxSleep)); err != nil {
 			return err
 		}
 	}
-	n, err := e.poll(timeout, d > shortSleep)
+	n, err := e.poll(set, timeout, timeout != 0 && d > shortSleep)
 	if errors.Is(err, unix.EINTR) {
 		return nil
 	} else if err != nil {
 		return os.NewSyscallError("epoll_wait", err)
 	}
-	e.loop.awake()
-	e.polls++
+	if e.loop.awake(); set == e.fd {
+		now = time.Since(e.started)
+		e.polls++
+		e.backlog.begin(now)
+	}
 	for _, event := range e.events[:n] {
-		fd := int(event.Fd)
-		if fd == e.timerFD {
+		if k := e.linkOf(event); k != nil && k.dialled {
+			k.ready(event.Events)
+		} else if k != nil {
+			e.backlog.events = append(e.backlog.events, event)
+		} else if fd := int(event.Fd); fd == e.timerFD {
 			e.alarm = 0
-		} else if fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
-			e.links[fd].ready(event.Events)
 		} else if k := e.listeners[fd]; k != nil {
 			k.accept()
 		}
+	}
+	for _, event := range e.backlog.take(now) {
+		if k := e.linkOf(event); k != nil {
+			k.ready(event.Events)
+		}
+	}
+	return nil
+}
+
+// linkOf returns nil if the event is no connection's, or that has been closed since.
+func (e *epoll) linkOf(event unix.EpollEvent) *epollLink {
+	if fd := int(event.Fd); fd < len(e.links) && e.links[fd] != nil && e.links[fd].generation == event.Pad {
+		return e.links[fd]
 	}
 	return nil
 }
@@ -153,11 +175,11 @@ func (e *epoll) wait(d time.Duration) error {
 // poll keeps its processor, unless the wait may be long. Each time that the loop
 // gives it up or has it taken, the runtime's monitor thread wakes some fifty times
 // in a row. The runtime can still interrupt the wait by a signal.
-func (e *epoll) poll(timeout int, long bool) (int, error) {
+func (e *epoll) poll(set, timeout int, long bool) (int, error) {
 	if long {
-		return unix.EpollWait(e.fd, e.events, timeout)
+		return unix.EpollWait(set, e.events, timeout)
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(&e.events[0])), uintptr(len(e.events)), uintptr(timeout), 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&e.events[0])), uintptr(len(e.events)), uintptr(timeout), 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -199,7 +221,7 @@ type epollLink struct {
 	generation int32  // tells an event for an earlier owner of fd
 	watching   uint32 // zero when not registered
 
-	paused, blocked, ended, failed bool
+	dialled, paused, blocked, ended, failed bool
 
 	probes uint8 // as of the last sweep
 }
@@ -309,8 +331,14 @@ func (k *epollLink) update() {
 
 func (k *epollLink) control(op int) error {
 	event := unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(k.epoll.fd), uintptr(op), uintptr(k.fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
-		return errno
+	sets := []int{k.epoll.fd, k.epoll.serversFD}
+	if !k.dialled {
+		sets = sets[:1]
+	}
+	for _, set := range sets {
+		if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(set), uintptr(op), uintptr(k.fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+			return errno
+		}
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 func (k *epollLink) descriptor() int { return k.fd }
 
-func (e *epoll) attachDescriptor(c *Conn, fd int) (link, error) { return e.watch(c, fd) }
+func (e *epoll) attachDescriptor(c *Conn, fd int) (link, error) { return e.watch(c, fd, false) }
 
 // cookieOf returns a number that no other socket has had since the host started.
 func cookieOf(fd int) (uint64, error) {

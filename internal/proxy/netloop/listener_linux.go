@@ -81,7 +81,7 @@ func (k *epollListener) accept() {
 			return
 		}
 		c := &Conn{loop: k.epoll.loop}
-		if c.link, err = k.epoll.watch(c, fd); err != nil {
+		if c.link, err = k.epoll.watch(c, fd, false); err != nil {
 			k.fail(err)
 			return
 		}

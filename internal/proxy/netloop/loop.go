@@ -37,6 +37,8 @@ type driver interface {
 	// wait sleeps at most d, then calls received, ended and writable on the
 	// connections that are ready. It may return early.
 	wait(d time.Duration) error
+	// hurry has the next wait put no input off.
+	hurry()
 	// wake ends the current or next wait. Any goroutine may call it before close.
 	wake()
 	close()
@@ -55,7 +57,7 @@ type link interface {
 	close(reset bool)
 }
 
-// Loop owns a set of connections. Only Post and Serve may be called from other goroutines.
+// Loop owns a set of connections. Only Post, PostAfterInput and Serve may be called from other goroutines.
 type Loop struct {
 	driver driver
 	conns  map[*Conn]struct{}
@@ -99,7 +101,7 @@ func newLoop(newDriver func(*Loop) (driver, error)) (*Loop, error) {
 
 // Run serves until ctx ends, then closes every connection and returns nil.
 //
-// Each turn reads once from every ready connection, runs the posted functions,
+// Each turn reads once from every ready server and from some of the ready clients, runs the posted functions,
 // calls turn, and writes once to every connection that has output. turn returns
 // the longest the loop may then sleep; zero or less means not at all.
 func (l *Loop) Run(ctx context.Context, turn func() time.Duration) error {
@@ -143,6 +145,14 @@ func (l *Loop) Post(f func()) {
 		l.sleeping = false
 		l.driver.wake()
 	}
+}
+
+// PostAfterInput is Post for a function that must not overtake any input which the loop has found by now.
+func (l *Loop) PostAfterInput(f func()) {
+	l.Post(func() {
+		l.driver.hurry()
+		l.Post(f)
+	})
 }
 
 // Adopt takes over a connection from Listen or Dial, or a *tls.Conn over one

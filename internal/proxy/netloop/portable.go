@@ -41,6 +41,8 @@ func (d *portable) wait(sleep time.Duration) error {
 
 func (d *portable) wake() { wait.Nudge(d.woken) }
 
+func (*portable) hurry() {}
+
 func (d *portable) close() { d.timer.Stop() }
 
 func (d *portable) attach(c *Conn, s *socket) (link, error) {
