@@ -1,10 +1,15 @@
 package commit
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"holdfast/internal/proxy/replay"
+	"holdfast/internal/shared/probe"
+	"holdfast/internal/tools/testkit"
+	"holdfast/test/pgtest"
 )
 
 const (
@@ -65,6 +70,60 @@ var wrapped = []generating{
 		before: []string{"Query with x as (insert into keyed (v) values ('a'), ('b') returning id) select id from x order by id desc"}},
 }
 
+// stamped makes a table with one row, whose trigger runs some code.
+func stamped(table, code, clauses string) string {
+	return strings.ReplaceAll(`create table @ (id serial primary key, v text, at timestamptz); insert into @ values (-1, 'old');
+		create function stamp_@() returns trigger language plpgsql `+clauses+` as $$ declare _new record; begin `+code+`; return new; end $$;
+		create trigger stamp before insert or update on @ for each row execute function stamp_@();`, "@", table)
+}
+
+var stamping = []generating{
+	{name: "updated_at", admin: stamped("post", "new.at = NOW()", ""), stored: "Query select * from post order by id",
+		before: []string{"Query update post set v = 'a' where id = -1 returning *", "Query insert into post (v) values ('b') returning *"}},
+	{name: "updated_at, bound", admin: stamped("page", `_new := new; _new."at" = transaction_timestamp(); return _new`, "security definer"),
+		before: []string{"Parse s update page set v = $1 where id = -1 returning at | Sync", "Call s a =>binary | Sync"}, after: []string{"Call s b =>binary | Sync"},
+		stored: "Run select at from page, generate_series(1, 2) <- =>binary | Sync"},
+	{name: "updated_at, read back", admin: stamped("note", "new.at := now()", ""), stored: "Query select to_json(note) from note",
+		before: []string{"Query update note set v = 'a' where id = -1; select to_json(note) from note"}},
+	{name: "an unseen trigger agrees with now", admin: stamped("audit", "insert into stamp values ('a', now())", ""), holds: oneTime,
+		before: []string{showTime}, after: []string{"Query update audit set v = 'a' where id = -1"}},
+	{name: "the path is put back", admin: stamped("memo", "new.at := now(); if new.v = 'bad' then raise 'no'; end if", ""),
+		before: []string{`Query set search_path = "$user", pg_catalog`, "Query update memo set v = 'a' where id = -1 returning at, 'x'",
+			"Query savepoint a", "Query update memo set v = 'bad' where id = -1", "Query rollback to a", "Query select current_schema() = current_user, current_setting('search_path')"},
+		after: []string{"Run update memo set v = 'b' where id = -1 | Sync", "Query show search_path"},
+		holds: `select current_setting('search_path') = '"$user", pg_catalog' and at is not null and v = 'b' from memo`},
+	{name: "a function's time", admin: "create function record() returns timestamptz language plpgsql as $$ begin insert into stamp values ('a', now()); return now(); end $$",
+		before: []string{"Run select record() | Sync"}, stored: "Query select at from stamp"},
+
+	{name: "a trigger with its own path", refused: replay.HiddenClock, admin: stamped("pinned", "new.at := now()", "set search_path = ''"),
+		before: []string{showTime, "Query update pinned set v = 'a' where id = -1"}},
+	{name: "a trigger that names pg_catalog", refused: replay.HiddenClock, admin: stamped("spelt", "new.at := greatest(now(), pg_catalog.now())", ""),
+		before: []string{showTime, "Query update spelt set v = 'a' where id = -1"}},
+	{name: "a trigger that asks for its schema", refused: replay.HiddenClock, admin: stamped("placed", "new.at := now(); new.v := current_schema()", ""),
+		before: []string{showTime, "Query update placed set v = 'a' where id = -1"}},
+	{name: "a deferred trigger's time", refused: replay.HiddenClock, before: []string{showTime, "Query insert into later values (1)"},
+		admin: `create table later (n int); create function log_later() returns trigger language plpgsql as $$ begin insert into stamp values ('a', now()); return new; end $$;
+			create constraint trigger log after insert on later initially deferred for each row execute function log_later()`},
+	{name: "an inlined function's time", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp values ('a', moment()) | Sync"},
+		admin: "create function moment() returns timestamptz language sql stable as 'select now()'"},
+}
+
+func TestTheClockIsLentOnlyWhereItIsInstalled(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, client := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.DSN(0))
+		admin.Exec(t, valuesSchema+stamped("post", "new.at := now()", ""), "alter database app set holdfast.event_trigger = off")
+		testkit.Eventually(t, "the schema is gone", func() error {
+			if admin.Exec(t, "select from pg_namespace where nspname = '"+probe.ClockSchema+"'") != nil {
+				return errors.New("not yet")
+			}
+			return nil
+		})
+		client.Exec(t, "begin", strings.TrimPrefix(showTime, "Query "))
+		r.KillPrimary(t)
+		generating{after: []string{"Query update post set v = 'a' where id = -1"}, refused: replay.HiddenClock}.finish(t, client, nil)
+	})
+}
+
 // In each of these, the reply has something that looks like the new id, and is not.
 var lookalikes = []generating{
 	{name: "the greater of two", holds: "select id <> 1000 from doc", before: []string{insertOne, "Query " + addDoc + "select greatest(id, 1000) from x"}},
@@ -93,5 +152,5 @@ var lookalikes = []generating{
 }
 
 func TestReplayFindsValuesWithinReplies(t *testing.T) {
-	replayEach(t, slices.Concat(wrapped, lookalikes))
+	replayEach(t, slices.Concat(wrapped, lookalikes, stamping))
 }

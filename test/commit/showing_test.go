@@ -29,6 +29,7 @@ var (
 		{"%s", true}, {"to_json(%s)", true}, {"to_jsonb(%s)", true}, {"(%s)::text", true}, {"row(n, %s)", true}, {"jsonb_build_array(other, %s)", true},
 		{"json_build_object('id', n, 'row', %s)", true}, {"(select y from (select n as id, %s as value) y)", true}, {"md5((%s)::text)", false},
 	}
+	showingClocks  = []writePart{{"", true}, {"now()", true}, {"transaction_timestamp()", true}, {"current_timestamp", false}}
 	showingQueries = []writePart{
 		{"select %s from x", true}, {"select json_agg(%s) from x", true}, {"select coalesce(jsonb_agg(y), '[]')::text from (select %s as value from x) y", true},
 		{"select %s from x, (select 1) one", true}, {"select %s from x order by v desc", false}, {"select %s from x limit 1", false},
@@ -60,6 +61,10 @@ func generateShowing(random *rand.Rand, n int, has18 bool) showingWrite {
 		if random.IntN(2) == 0 {
 			w.schema = strings.Replace(showingSchema, "UUID", "uuidv7()", 1)
 		}
+	}
+	if clock := pick(showingClocks); clock != "" {
+		w.schema += `; create function touch@() returns trigger language plpgsql as 'begin new.touched := ` + clock + `; return new; end';
+			create trigger touch before insert on made@ for each row execute function touch@()`
 	}
 	protocol := []string{"Query %s", "Run %s | Sync", "Run %s <- =>binary | Sync"}[n%3]
 	w.step = fmt.Sprintf(protocol, "with x as (insert into made@ "+showingWrites[random.IntN(len(showingWrites))]+" returning "+returning+") "+query)

@@ -151,7 +151,7 @@ var traps = []generating{
 		admin: `create table logged (id serial); create function log() returns trigger language plpgsql as $$ begin perform nextval('s'); return new; end $$;
 			create trigger log after insert on logged for each row execute function log()`},
 	{name: "lastval beside a draw", refused: replay.HiddenCurrval, before: []string{insertOne, "Query insert into child (parent) values (lastval())"}},
-	{name: "a trigger's time", refused: replay.HiddenClock, admin: "create table period (at timestamptz); create trigger touch before insert on period for each row execute function touch()",
+	{name: "a trigger's time", refused: replay.HiddenClock, admin: stamped("period", "new.at := current_timestamp", ""),
 		before: []string{showTime, "Query insert into period default values"}},
 	{name: "a view's time afterwards", refused: replay.HiddenClock, admin: "create view clock as select now()", before: []string{showTime}, after: []string{"Run select * from clock | Sync"}},
 	{name: "a default's time in a COPY", refused: replay.HiddenClock, before: []string{showTime, "Query copy doc (v) from stdin | CopyData a<0a> | CopyDone"}},

@@ -48,7 +48,7 @@ func (v *Values) Admit(p *Plan) replay.Cause {
 	if v.passedTime = v.passedTime || p.needsTime; v.keepsTime && v.time.IsZero() {
 		v.time = p.time
 	}
-	if p.showsUnkept {
+	if v.lends = v.lends || p.lendsClock; p.showsUnkept {
 		v.unkept = replay.ShowsGenerated
 	}
 	v.follow(p)
@@ -61,7 +61,7 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 	switch {
 	case p.failed:
 		return replay.ShowsGenerated
-	case v.keepsTime && (unseen || p.rest.Flags&effects.TransactionTime != 0 || p.bindsTime || p.rest.Flags&effects.CopyIn != 0): // its data may say 'now'
+	case v.keepsTime && (unseen || p.rest.Flags&effects.TransactionTime != 0 && !p.lendsClock || p.bindsTime || p.rest.Flags&effects.CopyIn != 0): // its data may say 'now'
 		return replay.HiddenClock
 	case overlap(v.drawn, kept), overlap(p.rest.Sequences, kept):
 		return replay.ValuesReordered
@@ -175,13 +175,17 @@ func (q *sequences) Behind(oid uint32, last int64, descends bool) bool {
 }
 
 // Answered follows the last reply to what has been sent.
-func (v *Values) Answered() { v.unanswered, v.rewrites = v.unanswered[:0], false }
+func (v *Values) Answered() { v.unanswered, v.rewrites, v.lends = v.unanswered[:0], false, false }
 
 // Failed takes the SQLSTATE of an error, which may have come before or after any draw since then.
 // It gives a cause if the error may be due to a new text.
 func (v *Values) Failed(code string) replay.Cause {
 	for _, oid := range v.unanswered {
 		v.current[oid] = session.Lost
+	}
+	if v.lends && (code == "3F000" || code == "42883") { // the database lacks the schema, or it has refused the proof
+		v.unkept = replay.HiddenClock
+		return v.unkept
 	}
 	if v.rewrites && (strings.HasPrefix(code, "42") || strings.HasPrefix(code, "0A")) {
 		v.unkept = replay.ShowsGenerated

@@ -30,10 +30,12 @@ func (m *planner) clockType(n *pg.Node) string {
 	return keywordTypes[keyword.Op]
 }
 
+func (p *Plan) timeText() string { return p.time.UTC().Format("2006-01-02 15:04:05.999999-07") }
+
 func (m *planner) keepTime(n *pg.Node) {
 	if as := m.clockType(n); as != "" && !m.time.IsZero() {
 		if m.times[as] == nil {
-			m.times[as] = parseExpression("'" + m.time.UTC().Format("2006-01-02 15:04:05.999999-07") + "'::" + wholeTime + "::" + as)
+			m.times[as] = parseExpression("'" + m.timeText() + "'::" + wholeTime + "::" + as)
 		}
 		m.replace(n, clone(m.times[as]))
 	}

@@ -35,6 +35,7 @@ type Plan struct {
 	byLastval      bool // a kept value is known from that
 	storesNothing  bool // the values that it draws are in no row
 	passedDoubtful bool
+	lendsClock     bool // its code reads the time, and can be given the kept one
 	needsTime      bool // for a value that it has shown
 	keepsUUID7     bool
 	showsUnkept    bool
@@ -117,6 +118,14 @@ func (p *Plan) Rewritten() []byte {
 	return p.rewritten
 }
 
+// LentTime returns the time that the backend must be lent while it runs the statement, if any.
+func (p *Plan) LentTime() string {
+	if p == nil || !p.lendsClock {
+		return ""
+	}
+	return p.timeText()
+}
+
 // Take has Plan return one that has been made.
 func (v *Values) Take(p *Plan) { v.plan, v.rewrites = p, v.rewrites || p.rewritten != nil }
 
@@ -174,8 +183,10 @@ func (m *planner) analyzeRest(tree *pg.Node) {
 		change()
 	}
 	blankProse(tree)
-	if stmts := m.scope.Analyze(deparse(tree), m.scope.Lexing).Statements; len(stmts) == 1 {
+	text := deparse(tree)
+	if stmts := m.scope.Analyze(text, m.scope.Lexing).Statements; len(stmts) == 1 {
 		m.rest = &stmts[0]
+		m.lendsClock = m.keepsTime && m.InBlock && !m.time.IsZero() && m.rest.Flags&effects.TransactionTime != 0 && m.scope.TakesLentClock(text)
 	} else {
 		m.failed = true
 	}

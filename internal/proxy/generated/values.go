@@ -25,6 +25,7 @@ type Statement struct {
 	At      Place
 	Query   *effects.Query
 	Effects *effects.Statement
+	InBlock bool   // its transaction outlasts it
 	Unseen  bool   // it may use objects that the catalog does not show
 	Text    []byte // nil if it cannot be rewritten
 	Bind    []byte // nil in a Query
@@ -85,6 +86,7 @@ type run struct {
 	gap            bool
 	plan           *Plan        // that has been made for the next statement
 	rewrites       bool         // a text of a plan's has yet to be answered
+	lends          bool         // or a statement that has been lent the time
 	passedDoubtful bool         // see Retry
 	passedTime     bool         // the same
 	unkept         replay.Cause // why it is likely to diverge

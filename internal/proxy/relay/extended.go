@@ -279,7 +279,9 @@ func (s *Session) execute(msg []byte) {
 	w.Consume(len(msg))
 	s.putBackBefore(stmts, false)
 	s.noteRun(stmts, bound.Bind)
-	s.send(msg, exchange.Client).wants(want{fx: stmts, name: string(name), values: bound.Values, lock: lock})
+	s.withClock(bound.Plan, func() {
+		s.send(msg, exchange.Client).wants(want{fx: stmts, name: string(name), values: bound.Values, lock: lock})
+	})
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
 	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.Sent() && !bound.Statement.SQL {

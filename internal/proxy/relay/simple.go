@@ -128,7 +128,7 @@ func (s *Session) runPiece() {
 	s.noteRun(stmts, nil)
 	s.w.completeSetsBefore(len(stmts))
 	joined := w.flight.Implicit() && !w.inBlock()
-	s.forward(piece.Message).wants(want{fx: stmts, values: values, lock: lock})
+	s.withClock(plan, func() { s.forward(piece.Message).wants(want{fx: stmts, values: values, lock: lock}) })
 	if joined && stmts[0].Flags&effects.CopyIn == 0 {
 		// From PostgreSQL 18 only a Sync ends that transaction, and one that
 		// comes straight after the Query leaves it half ended.

@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
 	"holdfast/internal/shared/wire"
 )
 
@@ -21,6 +22,8 @@ import (
 
 // keptStatement is the name under which such a text is prepared.
 const keptStatement = session.ReservedPrefix + "kept"
+
+var sqlLendClock, sqlReturnClock = session.Own(probe.LendClock), session.Own(probe.ReturnClock)
 
 // orDefaultPath takes a session's search path, which is empty if it goes by the server's.
 func (db *database) orDefaultPath(path string) string {
@@ -74,7 +77,7 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 func (s *Session) planValues(st generated.Statement, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
 	scope := s.scope(lexing)
-	if st.Query != nil && st.Query.Narrowed() {
+	if st.InBlock = w.HasBlock(); st.Query != nil && st.Query.Narrowed() {
 		scope.Sight = s.sight()
 	}
 	plan := w.values.Plan(st, scope)
@@ -107,6 +110,17 @@ func (w *work) checkValues(plan *generated.Plan, own *session.Sequences) flow.St
 		w.delta.Advanced = own.Affected(w.delta.Advanced, w.values.Kept()) // among many tenants, the analysis does not name them
 	}
 	return flow.Step{}
+}
+
+// withClock sends a statement, between those that lend its code the kept time and take that back.
+func (s *Session) withClock(plan *generated.Plan, send func()) {
+	time := plan.LentTime()
+	if time != "" {
+		s.run(sqlLendClock, exchange.Support, []byte(s.class.db.ClockProof(s.backend.id.PID, time)))
+	}
+	if send(); time != "" {
+		s.run(sqlReturnClock, exchange.Support)
+	}
 }
 
 // prepareKept has the backend parse a plan's text in place of a client's statement.

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/shared/control/server"
+	"holdfast/internal/shared/probe"
 )
 
 // The function is in pg_catalog, and it and the triggers are members of the extension plpgsql, which initdb has made.
@@ -19,7 +20,7 @@ var triggerTemplate string
 
 var triggerBody = strings.NewReplacer(
 	"LOCK_CLASS", strconv.Itoa(ddlLockClass), "MOST_WORDS", strconv.Itoa(mostWords), "WATCHER_NAME", ddlWatcherName,
-	"SECRET_FILE", secretFile, "SECRET_LENGTH", strconv.Itoa(secretLength),
+	"CLOCK_SCHEMA", probe.ClockSchema, "SECRET_FILE", secretFile, "SECRET_LENGTH", strconv.Itoa(secretLength),
 ).Replace(triggerTemplate)
 
 const (
@@ -77,12 +78,19 @@ func (s *Services) TendTrigger(ctx context.Context, database string) error {
 
 // triggerChange returns the commands that the database needs, if any.
 func triggerChange(ctx context.Context, conn *pgx.Conn) (sql string, err error) {
-	var wanted, whole, present bool
-	switch err = conn.QueryRow(ctx, triggerState, triggerBody).Scan(&wanted, &whole, &present); {
+	var wanted, whole, present, wholeClock, hasClock bool
+	err = conn.QueryRow(ctx, triggerState+", "+clockState, triggerBody).Scan(&wanted, &whole, &present, &wholeClock, &hasClock)
+	switch {
+	case wanted && !wholeClock:
+		sql = dropClock + createClock
+	case !wanted && hasClock:
+		sql = dropClock
+	}
+	switch {
 	case wanted && !whole:
-		sql = dropTrigger + createTrigger
+		sql += dropTrigger + createTrigger
 	case !wanted && present:
-		sql = dropTrigger
+		sql += dropTrigger
 	}
 	return sql, err
 }

@@ -108,7 +108,8 @@ begin
         -- No proxy has a lease without an agent, and the next one starts from the lock.
         raise warning 'no agent of Holdfast''s is watching this server for DDL' using
           hint = 'If Holdfast no longer serves it, run in each database: ALTER EXTENSION plpgsql DROP FUNCTION holdfast_ddl; '
-            'ALTER EXTENSION plpgsql DROP EVENT TRIGGER holdfast_ddl_end; ALTER EXTENSION plpgsql DROP EVENT TRIGGER holdfast_ddl_drop; DROP FUNCTION holdfast_ddl CASCADE';
+            'ALTER EXTENSION plpgsql DROP EVENT TRIGGER holdfast_ddl_end; ALTER EXTENSION plpgsql DROP EVENT TRIGGER holdfast_ddl_drop; DROP FUNCTION holdfast_ddl CASCADE; '
+            'DROP SCHEMA IF EXISTS CLOCK_SCHEMA CASCADE';
         words := 0;
         exit;
       elsif clock_timestamp() > began + interval '10 s' then

@@ -163,14 +163,47 @@ func TestDirectDDLFailsWhileTheAgentStandsStill(t *testing.T) {
 	})
 }
 
+func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
+	t.Parallel()
+	const then = "2020-01-02 03:04:05.678+00"
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		r := startTriggered(t, version)
+		r.watch(t)
+		r.exec(t, "create role clerk; create function public.moment() returns timestamptz language plpgsql as 'begin return now(); end'; set role clerk")
+		lend := func(proof string) error {
+			r.exec(t, "begin")
+			_, err := r.conn.Exec(t.Context(), probe.LendClock, proof)
+			return err
+		}
+		pid := r.conn.PgConn().PID()
+		proof := probe.ClockProof(r.services.DDLSecret(), pid, then)
+		for _, path := range []string{"", `"$user", public`, "public, pg_catalog"} {
+			r.exec(t, "select set_config('search_path', '"+path+"', false), public.moment()")
+			testkit.Must(t, lend(proof))
+			lent := r.value(t, "public.moment() = '"+then+"'")
+			r.exec(t, probe.ReturnClock)
+			if back := r.value(t, "public.moment() = now() and current_setting('search_path') = '"+path+"'"); lent != "true" || back != "true" {
+				t.Errorf("with the path %q, the time is lent: %s, and taken back: %s", path, lent, back)
+			}
+			r.exec(t, "commit")
+		}
+		for _, forged := range []string{then, strings.Replace(proof, "2020-", "2019-", 1), probe.ClockProof(r.services.DDLSecret(), pid+1, then), probe.ClockProof("", pid, then)} {
+			if lend(forged) == nil {
+				t.Errorf("%s is taken", forged)
+			}
+			r.exec(t, "rollback")
+		}
+	})
+}
+
 func TestTheTriggerIsNotDumpedAndCanBeRemoved(t *testing.T) {
 	t.Parallel()
-	const left = "select (select count(*) from pg_event_trigger) + (select count(*) from pg_proc where proname ~ 'holdfast')"
+	const left = "select (select count(*) from pg_event_trigger) + (select count(*) from pg_proc where proname ~ 'holdfast') + (select count(*) from pg_namespace where nspname ~ 'holdfast')"
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		r := startTriggered(t, version)
 		for _, option := range []string{"--create", "--binary-upgrade"} {
 			dump, err := testkit.Command(t, filepath.Join(testkit.PGBin(t, version), "pg_dump"), option, r.DSN).Output()
-			if testkit.Must(t, err); strings.Contains(string(dump), "holdfast_ddl") {
+			if testkit.Must(t, err); strings.Contains(string(dump), "holdfast_ddl") || strings.Contains(string(dump), probe.ClockSchema) {
 				t.Errorf("pg_dump %s gives\n%s", option, dump)
 			}
 		}
@@ -182,8 +215,8 @@ func TestTheTriggerIsNotDumpedAndCanBeRemoved(t *testing.T) {
 		if r.exec(t, byHand); r.value(t, left) != "0" {
 			t.Error("the hint's commands do not remove it")
 		}
-		for _, c := range [][2]string{{"alter database app reset all", "3"}, {"alter role all set holdfast.event_trigger = off", "0"},
-			{"alter database app set holdfast.event_trigger = on", "3"}} {
+		for _, c := range [][2]string{{"alter database app reset all", "4"}, {"alter role all set holdfast.event_trigger = off", "0"},
+			{"alter database app set holdfast.event_trigger = on", "4"}} {
 			before, err := r.services.Databases(t.Context())
 			testkit.Must(t, err)
 			r.exec(t, c[0])
