@@ -73,14 +73,15 @@ var wrapped = []generating{
 // stamped makes a table with one row, whose trigger runs some code.
 func stamped(table, code, clauses string) string {
 	return strings.ReplaceAll(`create table @ (id serial primary key, v text, at timestamptz); insert into @ values (-1, 'old');
-		create function stamp_@() returns trigger language plpgsql `+clauses+` as $$ declare _new record; begin `+code+`; return new; end $$;
+		create function stamp_@() returns trigger language plpgsql `+clauses+` as $$ begin `+code+`; return new; end $$;
 		create trigger stamp before insert or update on @ for each row execute function stamp_@();`, "@", table)
 }
 
 var stamping = []generating{
 	{name: "updated_at", admin: stamped("post", "new.at = NOW()", ""), stored: "Query select * from post order by id",
 		before: []string{"Query update post set v = 'a' where id = -1 returning *", "Query insert into post (v) values ('b') returning *"}},
-	{name: "updated_at, bound", admin: stamped("page", `_new := new; _new."at" = transaction_timestamp(); return _new`, "security definer"),
+	{name: "updated_at, bound", admin: stamped("page", "null", "") + `create or replace function stamp_page() returns trigger language plpgsql security definer
+			as $$ declare _new record; begin _new := new; _new."at" = transaction_timestamp(); return _new; end $$`,
 		before: []string{"Parse s update page set v = $1 where id = -1 returning at | Sync", "Call s a =>binary | Sync"}, after: []string{"Call s b =>binary | Sync"},
 		stored: "Run select at from page, generate_series(1, 2) <- =>binary | Sync"},
 	{name: "updated_at, read back", admin: stamped("note", "new.at := now()", ""), stored: "Query select to_json(note) from note",

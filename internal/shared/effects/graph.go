@@ -172,6 +172,8 @@ func (l *loader) function(r row) {
 		l.flag(u.ID, Unknown)
 	case language == "sql":
 		body.SQL = source
+	case language == "plpgsql" && r.flag(15):
+		body.PLpgSQL = withoutCopyOfNew(source)
 	case language == "plpgsql":
 		body.PLpgSQL = source
 	case language == "internal" && l.bySymbol[source] != 0:

@@ -34,3 +34,17 @@ func TestWhichTriggersMayAssignTheKey(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfNewIsNew(t *testing.T) {
+	for body, want := range map[string]string{
+		`DECLARE _new record; BEGIN _new := NEW; _new."at" = NOW(); RETURN _NEW; END`: `begin new."at" = NOW(); RETURN new; END`,
+		`declare r record; begin r := new; r.n := 1; return new; end`:                 "",
+		`declare r record; begin r := old; return r; end`:                             "",
+		`declare r record; begin r := new; update t set n = t.r; return r; end`:       "",
+		`declare`: "",
+	} {
+		if got := withoutCopyOfNew(body); got != want && (want != "" || got != body) {
+			t.Errorf("%s: got %s", body, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"slices"
+	"strings"
 
 	"holdfast/internal/shared/sqltext"
 
@@ -93,4 +94,29 @@ func neverReturnsNull(s sqltext.Scanner, a action) bool {
 		}
 	}
 	return true
+}
+
+// withoutCopyOfNew takes a trigger's body. If that begins by copying NEW to its only variable, and never speaks of NEW again, it returns one that uses NEW itself.
+func withoutCopyOfNew(body string) string {
+	s := sqltext.Scanner{Text: []byte(body)}
+	var head [9]sqltext.Token
+	for i := range head {
+		head[i] = s.Code()
+	}
+	variable := strings.ToLower(string(s.Bytes(head[1])))
+	for i, words := range []string{"declare", variable, "record", ";", "begin", variable, ":= =", "new", ";"} {
+		if !s.Is(head[i], strings.Fields(words)...) || head[1].Kind != sqltext.Word {
+			return body
+		}
+	}
+	same, copied := "begin", s.Pos
+	for before, t := head[8], s.Code(); t.Kind != sqltext.End; before, t = t, s.Code() {
+		switch named := t.IsName() && s.Name(t) == variable; {
+		case t.IsName() && s.Name(t) == "new", s.Is(t, "declare", "for", "foreach"), named && s.Is(before, "."):
+			return body
+		case named:
+			same, copied = same+body[copied:t.Start]+"new", t.End
+		}
+	}
+	return same + body[copied:]
 }
