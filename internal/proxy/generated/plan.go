@@ -186,7 +186,7 @@ func (m *planner) analyzeRest(tree *pg.Node) {
 	text := deparse(tree)
 	if stmts := m.scope.Analyze(text, m.scope.Lexing).Statements; len(stmts) == 1 {
 		m.rest = &stmts[0]
-		m.lendsClock = m.keepsTime && m.InBlock && !m.time.IsZero() && m.rest.Flags&effects.TransactionTime != 0 && m.scope.TakesLentClock(text)
+		m.lendsClock = m.keepsTime && !m.NoBlock && !m.time.IsZero() && m.rest.Flags&effects.TransactionTime != 0 && m.scope.TakesLentClock(text)
 	} else {
 		m.failed = true
 	}

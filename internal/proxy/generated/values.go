@@ -25,7 +25,7 @@ type Statement struct {
 	At      Place
 	Query   *effects.Query
 	Effects *effects.Statement
-	InBlock bool   // its transaction outlasts it
+	NoBlock bool   // its transaction may end with it
 	Unseen  bool   // it may use objects that the catalog does not show
 	Text    []byte // nil if it cannot be rewritten
 	Bind    []byte // nil in a Query

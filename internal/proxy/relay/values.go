@@ -77,7 +77,7 @@ func (s *Session) planBound(st *session.Statement, stmts []effects.Statement, bi
 func (s *Session) planValues(st generated.Statement, lexing effects.Lexing) (*generated.Plan, bool) {
 	w := s.w
 	scope := s.scope(lexing)
-	if st.InBlock = w.HasBlock(); st.Query != nil && st.Query.Narrowed() {
+	if st.NoBlock = !w.HasBlock(); st.Query != nil && st.Query.Narrowed() {
 		scope.Sight = s.sight()
 	}
 	plan := w.values.Plan(st, scope)
