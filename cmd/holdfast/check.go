@@ -143,11 +143,27 @@ func (c *checklist) agent(f *config.File) {
 				entrance.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
 		}
 	}
-	if len(f.Nodes) < 3 {
-		c.warn("a failover needs at least 3 nodes, and the file names %d", len(f.Nodes))
+	for _, nodes := range f.Regions() {
+		c.numbers(nodes)
+	}
+}
+
+// inRegion begins a warning that is about one region.
+func inRegion(region string) string {
+	if region == "" {
+		return ""
+	}
+	return "in region " + printable(region) + ", "
+}
+
+// numbers counts the nodes of one region.
+func (c *checklist) numbers(nodes []config.Node) {
+	where := inRegion(nodes[0].Region)
+	if len(nodes) < 3 {
+		c.warn("%sa failover needs at least 3 nodes, and the file names %d", where, len(nodes))
 	}
 	var etcds, voters int
-	for _, n := range f.Nodes {
+	for _, n := range nodes {
 		if n.EtcdPeer != "" {
 			etcds++
 		}
@@ -156,7 +172,7 @@ func (c *checklist) agent(f *config.File) {
 		}
 	}
 	if want := config.EtcdMembers(voters); etcds > 0 && etcds < want {
-		c.warn("etcd is embedded in only %d of the nodes, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses", etcds, want)
+		c.warn("%setcd is embedded in only %d of the nodes, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses", where, etcds, want)
 	}
 }
 
@@ -199,7 +215,7 @@ func (c *checklist) cluster(ctx context.Context, f *config.File) {
 			fmt.Printf("note:    %s: %s\n", n.Name, n.Detail)
 		} else if status.Serving && n.Name != status.Primary && !n.Streaming {
 			c.warn("%s is not following the primary: %s", n.Name, strings.TrimSpace(n.Role+" "+n.Detail))
-		} else if status.Serving && n.Name != status.Primary && !n.Readable && !n.Placement().NoReads {
+		} else if status.Serving && n.Name != status.Primary && !n.Readable && status.MeantForReads(n) {
 			c.warn("%s serves no reads: %s", n.Name, cmp.Or(n.Detail, n.Role))
 		}
 		for _, finding := range findings {

@@ -21,14 +21,22 @@ func (c *checklist) etcd(ctx context.Context, f *config.File, status control.Sta
 	if c.fail(err); err != nil {
 		return
 	}
-	seats, working := agents.EtcdSeats(ctx, status.Nodes)
+	c.seats(ctx, f, agents, slices.DeleteFunc(slices.Clone(status.Nodes), status.IsFar), "")
+	if status.Regions != nil {
+		c.seats(ctx, f, agents, slices.DeleteFunc(slices.Clone(status.Nodes), func(n control.NodeStatus) bool { return !status.IsFar(n) }), status.Regions.Far)
+	}
+}
+
+// seats judges the etcd of those nodes. far is their region, unless that is the home.
+func (c *checklist) seats(ctx context.Context, f *config.File, agents *agent.Client, nodes []control.NodeStatus, far string) {
+	seats, working := agents.EtcdSeats(ctx, nodes)
 	if seats == nil { // status says so if it is down
 		return
 	}
 	var voters int
 	var zones []string
-	for _, n := range status.Nodes {
-		if !n.NoVote {
+	for _, n := range nodes {
+		if !n.NoVote || far != "" && !n.Placement().NonVoter {
 			voters++
 		}
 		if slices.Contains(seats, n.Name) {
@@ -38,12 +46,12 @@ func (c *checklist) etcd(ctx context.Context, f *config.File, status control.Sta
 	want := config.EtcdMembers(voters)
 	idle := slices.DeleteFunc(slices.Clone(seats), func(name string) bool { return slices.Contains(working, name) })
 	if len(seats) < want {
-		c.warn("etcd has only the members %s, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses",
-			printable(strings.Join(seats, ", ")), want)
+		c.warn("%setcd has only the members %s, so it survives fewer losses than the database, and no failover is possible without it; give %d nodes etcd addresses",
+			inRegion(far), printable(strings.Join(seats, ", ")), want)
 	}
 	if len(idle) > 0 {
-		c.warn("etcd counts %s, which does not answer; a failover needs %d of its %d members",
-			printable(strings.Join(idle, ", ")), cluster.Majority(len(seats)), len(seats))
+		c.warn("%setcd counts %s, which does not answer; a failover needs %d of its %d members",
+			inRegion(far), printable(strings.Join(idle, ", ")), cluster.Majority(len(seats)), len(seats))
 	}
 	for _, risk := range zoneRisks(nil, zones) {
 		if !slices.Contains(plannedRisks(f), risk) {

@@ -36,17 +36,21 @@ func tooMany(zones []string) map[string]int {
 	return counts
 }
 
-func plannedRisks(f *config.File) []string {
-	var voters, etcds []string
-	for _, n := range f.Nodes {
-		if !n.Placement().NonVoter {
-			voters = append(voters, n.Zone)
+// plannedRisks judges each region as if it were the home.
+func plannedRisks(f *config.File) (risks []string) {
+	for _, nodes := range f.Regions() {
+		var voters, etcds []string
+		for _, n := range nodes {
+			if !n.Placement().NonVoter {
+				voters = append(voters, n.Zone)
+			}
+			if n.EtcdPeer != "" {
+				etcds = append(etcds, n.Zone)
+			}
 		}
-		if n.EtcdPeer != "" {
-			etcds = append(etcds, n.Zone)
-		}
+		risks = append(risks, zoneRisks(voters, etcds)...)
 	}
-	return zoneRisks(voters, etcds)
+	return risks
 }
 
 // zones checks the layout that the file describes.

@@ -95,6 +95,21 @@ func printDSN(info local.Info) error {
 	return err
 }
 
+func printRegions(w io.Writer, r *control.RegionStatus) {
+	if r == nil {
+		return
+	}
+	fmt.Fprintf(w, "The home region is %s.", r.Home)
+	if lag := r.Lag; lag != nil {
+		least := ""
+		if lag.AtLeast {
+			least = "at least "
+		}
+		fmt.Fprintf(w, " Region %s is %s%.1f s and %s behind.", r.Far, least, lag.Seconds, humanize.IBytes(lag.Bytes))
+	}
+	fmt.Fprintln(w)
+}
+
 func printStatus(out io.Writer, s control.Status) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n control.NodeStatus) bool { return n.NoVote })
@@ -130,7 +145,15 @@ func printStatus(out io.Writer, s control.Status) error {
 		fmt.Fprintf(w, "The cluster is a trial: %s.\n", cluster.TrialLimits)
 	}
 
-	fmt.Fprintln(w, withZone("\nNODE", "ZONE")+"\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")
+	printRegions(w, s.Regions)
+	withRegion := func(name, region string) string {
+		if !slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Region != "" }) {
+			return name
+		}
+		return name + "\t" + cmp.Or(printable(region), "-")
+	}
+
+	fmt.Fprintln(w, withZone(withRegion("\nNODE", "REGION"), "ZONE")+"\tROLE\tADDRESS\tPOSITION\tLAG\tREADS\tPROMOTABLE\t")
 	for _, n := range s.Nodes {
 		position, lag, reads, promotable := "-", "-", "no", "-"
 		if n.Position != 0 {
@@ -147,7 +170,7 @@ func printStatus(out io.Writer, s control.Status) error {
 		} else if n.Promotable != nil {
 			promotable = "yes"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", withZone(n.Name, n.Zone), n.Role, n.SQLAddr, position, lag, reads, promotable, n.Detail)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", withZone(withRegion(n.Name, n.Region), n.Zone), n.Role, n.SQLAddr, position, lag, reads, promotable, n.Detail)
 	}
 	for _, n := range s.Nodes {
 		if n.Obstacle != "" && n.Obstacle != n.Detail {

@@ -36,6 +36,7 @@ func setupUp(flags *flag.FlagSet) func(context.Context, []string) error {
 	flags.IntVar(&o.Proxies, "proxies", local.DefaultProxies, "run `N` proxies, on consecutive ports")
 	flags.IntVar(&o.Replicas, "replicas", local.DefaultReplicas, "give a new cluster `N` standbys; failover needs 2")
 	flags.IntVar(&o.Zones, "zones", 0, "deal the nodes and the proxies into `N` zones in turn")
+	flags.IntVar(&o.Regions, "regions", 0, "give a new cluster `N` regions, 2 at most, each with --replicas + 1 nodes")
 	flags.IntVar(&o.Backends, "backends", local.DefaultBackends, "let all proxies together hold `N` server connections")
 	flags.IntVar(&o.Port, "port", local.DefaultPort, "the first proxy listens on `PORT`")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a member that dies down")
@@ -59,7 +60,7 @@ func setupUp(flags *flag.FlagSet) func(context.Context, []string) error {
 		}
 		defer cluster.Stop()
 		flags.Visit(func(f *flag.Flag) {
-			if replicas := len(cluster.Info().Nodes) - 1; f.Name == "replicas" && replicas != o.Replicas {
+			if replicas := len(cluster.Info().Nodes)/max(1, cluster.Regions()) - 1; f.Name == "replicas" && replicas != o.Replicas {
 				fmt.Printf("--replicas applies only to a new cluster. This one keeps its %d.\n", replicas)
 			}
 		})

@@ -98,6 +98,9 @@ func (a *Agent) prepare() (err error) {
 	if a.saved, err = a.loadState(); err != nil {
 		return err
 	}
+	if err := a.cfg.checkRegions(a.saved.Record, a.etcdDir()); err != nil {
+		return err
+	}
 	if a.certFile, a.keyFile, err = a.identity.WriteFiles(a.cfg.Dir); err != nil {
 		return err
 	}

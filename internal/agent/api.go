@@ -109,11 +109,11 @@ func (a *Agent) remove(ctx context.Context, name string) (cluster.Record, error)
 	return record, record.Remove(name, primary.Admitted) // says why not
 }
 
-// holdsLastEtcd reports whether that node embeds etcd, and no other does that is to stay.
+// holdsLastEtcd reports whether that node embeds etcd, at home, and no other does there that is to stay.
 func (a *Agent) holdsLastEtcd(record cluster.Record, name string) bool {
 	var embedding []string
 	for _, m := range a.cfg.Members {
-		if member, listed := record.Member(m.Name); m.EtcdPeerAddr != "" && listed && !member.Leaving {
+		if member, listed := record.Member(m.Name); m.EtcdPeerAddr != "" && listed && !member.Leaving && !record.Far(m.Name) {
 			embedding = append(embedding, m.Name)
 		}
 	}

@@ -177,7 +177,7 @@ func (c *Client) Add(ctx context.Context, name string) error {
 	}
 	return c.await(ctx, func(r cluster.Record) bool {
 		member, _ := r.Member(name)
-		return r.Next == nil && (r.Votes(name) || member.NonVoter) && !member.Leaving
+		return r.Next == nil && (r.Votes(name) || member.NonVoter || r.Far(name)) && !member.Leaving
 	})
 }
 

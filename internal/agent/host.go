@@ -140,7 +140,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 		}
 		if m.Leaving {
 			report.Role = "leaving"
-		} else if report.Role == "standby" && !s.Record.Votes(m.Name) && !m.NonVoter {
+		} else if report.Role == "standby" && !s.Record.Votes(m.Name) && !m.NonVoter && !s.Record.Far(m.Name) {
 			report.Role = "joining"
 		}
 		node := control.NodeStatus{
@@ -152,6 +152,7 @@ func (a *Agent) Status(context.Context) (control.Status, error) {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Regions = regionStatus(s)
 	for _, f := range s.Record.Failovers {
 		status.Failovers = append(status.Failovers, control.Failover(f))
 	}

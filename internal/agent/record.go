@@ -27,21 +27,28 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 		return err
 	}
 	self := a.cfg.self()
+	config.Regions = store.Regions{Own: self.Region, Others: map[string][]string{}}
 	var members []store.Peer
 	for _, m := range a.cfg.Members {
-		if m.embedsEtcd() {
+		if !m.embedsEtcd() {
+			continue
+		}
+		endpoint := "https://" + a.cfg.route(m.EtcdClientAddr)
+		config.TLS, config.Embedded, config.Regions.InCharge = a.identity.ClientTLS(), true, a.cfg.inCharge
+		if m.Region != self.Region {
+			config.Regions.Others[m.Region] = append(config.Regions.Others[m.Region], endpoint)
+		} else {
 			members = append(members, m.etcdPeer())
 			at := len(config.Endpoints)
 			if m == self {
 				at = 0
 			}
-			config.Endpoints = slices.Insert(config.Endpoints, at, "https://"+a.cfg.route(m.EtcdClientAddr))
-			config.TLS, config.Embedded = a.identity.ClientTLS(), true
+			config.Endpoints = slices.Insert(config.Endpoints, at, endpoint)
 		}
 	}
 	a.store = store.New(ctx, config)
 	a.useRecord(a.saved.Record)
-	dir := filepath.Join(a.cfg.Dir, "etcd")
+	dir := a.etcdDir()
 	if self.embedsEtcd() {
 		a.embedded = store.NewEmbedded(store.EmbeddedConfig{
 			Dir: dir, Self: self.etcdPeer(), Peers: members,
@@ -62,6 +69,8 @@ func (a *Agent) openStore(ctx context.Context) (err error) {
 	}
 	return nil
 }
+
+func (a *Agent) etcdDir() string { return filepath.Join(a.cfg.Dir, "etcd") }
 
 // clientTLS is nil for an etcd that needs none.
 func (e Etcd) clientTLS() (config *tls.Config, err error) {

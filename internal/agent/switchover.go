@@ -205,6 +205,8 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			return fmt.Errorf("%s is the primary already", to)
 		case to != "" && !isMember:
 			return fmt.Errorf("the cluster has no member %q", to)
+		case s.Record.Far(to):
+			return fmt.Errorf("%s is in region %s, which is not the home", to, member.Region)
 		case member.NonVoter && !s.Record.Votes(to):
 			return fmt.Errorf("%s has voter = false, so it cannot be the primary", to)
 		case len(s.Record.Members) == 1:

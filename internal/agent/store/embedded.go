@@ -440,7 +440,7 @@ func (e *Embedded) tend(ctx context.Context, etcd *embed.Etcd) error {
 
 func (e *Embedded) outgrown(ctx context.Context, server *etcdserver.EtcdServer) bool {
 	known := e.store.Remember(cluster.Record{})
-	return outgrown(e.stored(ctx, server, false), known)
+	return e.store.isOutgrown(e.store.regions.Own, e.stored(ctx, server, false), known)
 }
 
 // stored asks this very member, which the store need not be using. The record is zero if that cannot say.

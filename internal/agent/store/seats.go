@@ -39,6 +39,12 @@ func (e *Embedded) seats() (names []string) {
 // Disown marks a former member's data as lost, if there is any. The others may found etcd again without it.
 func Disown(dir string) error { return os.RemoveAll(filepath.Join(dir, usableMarker)) }
 
+// HasData reports whether a member would start from what that directory has.
+func HasData(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, usableMarker))
+	return err == nil
+}
+
 // Vacate returns once etcd has no member of that name, or ctx has ended. It reports whether one has gone.
 func (s *Store) Vacate(ctx context.Context, name string) (had bool) {
 	for {

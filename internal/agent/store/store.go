@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Config struct {
 	TLS                *tls.Config
 	Username, Password string
 	Embedded           bool
+	Regions            Regions
 }
 
 // Store is the cluster's record. It talks to each endpoint separately, so that
@@ -49,6 +51,8 @@ type Store struct {
 	endpoints []*endpoint
 	preferred atomic.Int32 // the endpoint that answered last
 	mayMove   atomic.Bool  // see UpdateAs
+	regions   Regions
+	others    map[string]*Store // of which only the endpoints are used
 
 	mu    sync.Mutex
 	known cluster.Record // the newest seen
@@ -62,7 +66,10 @@ type endpoint struct {
 
 // New connects to nothing yet. Its connections end with ctx.
 func New(ctx context.Context, cfg Config) *Store {
-	s := &Store{key: "/holdfast/" + cfg.Cluster + "/record", embedded: cfg.Embedded}
+	s := &Store{key: "/holdfast/" + cfg.Cluster + "/record", embedded: cfg.Embedded, regions: cfg.Regions, others: map[string]*Store{}}
+	for region, endpoints := range cfg.Regions.Others {
+		s.others[region] = New(ctx, Config{Endpoints: endpoints, TLS: cfg.TLS})
+	}
 	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond},
 		MinConnectTimeout: 2 * time.Second,
@@ -114,64 +121,78 @@ func (s *Store) Remember(r cluster.Record) cluster.Record {
 // Update applies change in one linearizable step and returns the stored record.
 // The change may run several times, also on its own result.
 func (s *Store) Update(ctx context.Context, change cluster.Change) (cluster.Record, error) {
-	return s.update(ctx, change, s.urgentTurns())
+	return s.update(ctx, change, (*Store).urgentTurns)
 }
 
-func (s *Store) update(ctx context.Context, change cluster.Change, turns []turn) (cluster.Record, error) {
-	return askInTurns(ctx, s, turns, func(ctx context.Context, client *clientv3.Client) (cluster.Record, error) {
-		if next, done, err := s.updateKnown(ctx, client, change); done || err != nil {
-			return next, err
+// outcome is the stored record, or word that another region's etcd has taken charge of it.
+type outcome struct {
+	record cluster.Record
+	moved  bool
+}
+
+func (s *Store) updateIn(ctx context.Context, region string, change cluster.Change, turns func(*Store) []turn) (outcome, error) {
+	etcd, err := s.etcdOf(region)
+	if err != nil {
+		return outcome{}, err
+	}
+	return askInTurns(ctx, etcd, turns(etcd), func(ctx context.Context, client *clientv3.Client) (outcome, error) {
+		if next, done, err := s.updateKnown(ctx, client, region, change); done || err != nil {
+			return outcome{record: next}, err
 		}
 		for {
 			known := s.Remember(cluster.Record{})
 			got, err := client.Get(ctx, s.key)
 			if err != nil {
-				return cluster.Record{}, err
+				return outcome{}, err
 			}
 			var stored cluster.Record
 			var revision int64
 			if len(got.Kvs) > 0 {
 				revision = got.Kvs[0].ModRevision
 				if stored, err = decode(got.Kvs[0].Value); err != nil {
-					return cluster.Record{}, err
+					return outcome{}, err
 				}
 			}
 			if stored.Rivals(known) {
-				return cluster.Record{}, errRival
+				return outcome{}, errRival
 			}
-			if stored.Forks(known) || s.embedded && outgrown(stored, known) {
-				return cluster.Record{}, errOutgrown
+			if stored.Forks(known) || s.embedded && s.isOutgrown(region, stored, known) {
+				return outcome{}, errOutgrown
 			}
 			lost := known.Newer(stored)
 			if lost {
 				stored = known
 			}
+			if s.inCharge(stored) != region {
+				s.Remember(stored)
+				return outcome{moved: true}, nil
+			}
 			next, changed := stored.Apply(change)
 			if changed || lost {
 				text, err := json.Marshal(next)
 				if err != nil {
-					return cluster.Record{}, err
+					return outcome{}, err
 				}
 				put, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(s.key), "=", revision)).
 					Then(clientv3.OpPut(s.key, string(text))).Commit()
 				if err != nil {
-					return cluster.Record{}, err
+					return outcome{}, err
 				}
 				if !put.Succeeded {
 					continue
 				}
 			}
 			s.Remember(next)
-			return next, nil
+			return outcome{record: next}, nil
 		}
 	})
 }
 
 // updateKnown saves a failover the two round trips of a read, if the stored record is still the one last seen.
-func (s *Store) updateKnown(ctx context.Context, client *clientv3.Client, change cluster.Change) (next cluster.Record, done bool, err error) {
+func (s *Store) updateKnown(ctx context.Context, client *clientv3.Client, region string, change cluster.Change) (next cluster.Record, done bool, err error) {
 	known := s.Remember(cluster.Record{})
 	next, changed := known.Apply(change)
-	if !changed || known.Version == 0 {
+	if !changed || known.Version == 0 || s.inCharge(known) != region {
 		return next, false, nil
 	}
 	before, beforeErr := json.Marshal(known)
@@ -189,13 +210,17 @@ func (s *Store) updateKnown(ctx context.Context, client *clientv3.Client, change
 
 // Read returns the record as it is now.
 func (s *Store) Read(ctx context.Context) (cluster.Record, error) {
-	return s.update(ctx, func(*cluster.Record) bool { return false }, s.turns())
+	return s.update(ctx, func(*cluster.Record) bool { return false }, (*Store).turns)
 }
 
 // Watch reports changes of the record, from any goroutine and in any order,
 // until ctx ends. It can miss some, so the caller also reads now and then.
 func (s *Store) Watch(ctx context.Context, changed func(cluster.Record)) {
-	for _, e := range s.endpoints {
+	endpoints := slices.Clone(s.endpoints)
+	for _, other := range s.others {
+		endpoints = append(endpoints, other.endpoints...)
+	}
+	for _, e := range endpoints {
 		go func() {
 			for ctx.Err() == nil {
 				s.watch(ctx, e, changed)

@@ -55,14 +55,14 @@ func (n *Node) shiftVoters() {
 	}
 }
 
-// proposeVoters gives a vote to members that have caught up, and takes it from
+// proposeVoters gives a vote to the home's members that have caught up, and takes it from
 // those that leave, provided that the new set can commit at once.
 func (n *Node) proposeVoters() {
 	n.reign.shift = nil
 	var next, gone []string
 	for _, m := range n.record.Members {
 		switch voter := n.record.Votes(m.Name); {
-		case m.Name == n.name(), !m.Leaving && (voter || n.admits(m.Name) && n.reign.standby(m.Name).report.mayVote()):
+		case m.Name == n.name(), !m.Leaving && (voter || m.Region == n.record.placement(n.name()).Region && n.admits(m.Name) && n.reign.standby(m.Name).report.mayVote()):
 			next = append(next, m.Name)
 		case m.Leaving && !voter:
 			gone = append(gone, m.Name)

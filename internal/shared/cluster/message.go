@@ -62,6 +62,8 @@ type Heartbeat struct {
 	Bulletin *Bulletin `json:",omitempty"` // until the standby knows it
 
 	Successor string `json:",omitempty"` // the standby that should be the next primary
+
+	Written Written `json:",omitzero"` // only to a far node
 }
 
 // Ack answers a Heartbeat.
@@ -107,6 +109,9 @@ type Report struct {
 	Plea    Plea `json:",omitzero"`
 
 	Host string `json:",omitempty"` // see Config.Host
+
+	// Complete is the latest Written.By whose position a far node has flushed.
+	Complete time.Time `json:",omitzero"`
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps

@@ -9,7 +9,8 @@ import (
 // configuration, so files that disagree do no harm. It is only a wish: quorums rest on Voters and Next alone,
 // and the primary changes those by the usual steps.
 type Placement struct {
-	Zone string `json:",omitempty"`
+	Region string `json:",omitempty"` // see Record.Home
+	Zone   string `json:",omitempty"`
 	// Preference is its priority less the default one. The higher is the better successor.
 	Preference int  `json:",omitempty"`
 	NonVoter   bool `json:",omitempty"` // it asks to have no vote
@@ -46,14 +47,14 @@ func (n *Node) keepPlacement() {
 	self := n.cfg.Self
 	place := func(r *Record) bool {
 		member, _ := r.Member(self.Name)
-		if !member.sameAddresses(self) || member.Placement == self.Placement {
+		if !member.sameAddresses(self) || member.Placement == r.inRegion(self).Placement {
 			return false
 		}
-		member.Placement = self.Placement
+		member.Placement = r.inRegion(self).Placement
 		r.put(member)
 		return true
 	}
-	if member, _ := n.record.Member(self.Name); member.sameAddresses(self) && member.Placement != self.Placement {
+	if member, _ := n.record.Member(self.Name); member.sameAddresses(self) && member.Placement != n.record.inRegion(self).Placement {
 		n.update(place)
 	}
 }

@@ -20,7 +20,8 @@ func (h *host) place(p cluster.Placement) {
 // votersAreAsAsked reports whether every member votes that wants to, and others only as far as they must.
 func (w *world) votersAreAsAsked() bool {
 	r := w.record
-	return len(r.Voters) >= min(len(r.Members), cluster.FewestVoters) && !slices.ContainsFunc(r.Members, func(m cluster.Member) bool {
+	home := slices.DeleteFunc(slices.Clone(r.Members), func(m cluster.Member) bool { return r.Far(m.Name) })
+	return len(r.Voters) >= min(len(home), cluster.FewestVoters) && !slices.ContainsFunc(home, func(m cluster.Member) bool {
 		needed := m.Name == r.Primary || len(r.Voters) <= cluster.FewestVoters
 		return m.Placement != w.host(m.Name).member.Placement || !m.NonVoter && !r.Votes(m.Name) || m.NonVoter && r.Votes(m.Name) && !needed
 	})

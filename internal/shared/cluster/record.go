@@ -174,6 +174,7 @@ func enrol(self Member, founders []Member, founding uint64) Change {
 			return true
 		}
 		listed, _ := r.Member(self.Name)
+		self := r.inRegion(self)
 		if listed == self || listed.Leaving || slices.Contains(r.Removed, self.Name) {
 			return false
 		}

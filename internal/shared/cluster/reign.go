@@ -29,6 +29,7 @@ type reign struct {
 	speed       logSpeed
 	restarts    bool // see Heartbeat.Restarts
 	notice      *notice
+	written     Written // as of the last Status
 }
 
 // standby is what the primary knows of another member.
@@ -82,10 +83,7 @@ func (n *Node) onAppoint(a *Appoint) {
 		return
 	}
 	r := n.newReign()
-	r.appointed, r.appointedAt, r.voters, r.follows = a, n.now, a.Record.Voters, a.Record.Epoch
-	if slices.Contains(a.Record.Next, n.name()) {
-		r.voters = a.Record.Next
-	}
+	r.appointed, r.appointedAt, r.voters, r.follows = a, n.now, a.Record.votersUnder(n.name()), a.Record.Epoch
 	n.reign = r
 	n.hear(n.name())
 	n.watch.caller, n.watch.appoint, n.watch.prefer = "", nil, ""
@@ -193,6 +191,9 @@ func (n *Node) lead() {
 		beat.Lags = beat.Streams && r.standby(member.Name).received.still >= slowWait
 		if r.history == nil {
 			beat.Fork = n.server.settled.Position.LSN
+		}
+		if beat.Open && n.record.Far(member.Name) {
+			beat.Written = r.written
 		}
 		if b := n.server.status.Bulletin; b != nil && b.ID != r.standby(member.Name).report.Settings.Knows {
 			beat.Bulletin = b

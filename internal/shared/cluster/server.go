@@ -141,6 +141,7 @@ type server struct {
 
 	diskWorked time.Time // see DiskWorks
 	rehearsal  rehearsal
+	arrears    arrears
 
 	startAt  time.Time
 	retryAt  time.Time
@@ -246,6 +247,9 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		s.jammed = status.Unwritten >= n.cfg.stallTimeout()
 		if s.state == following {
 			s.odd = status.Delayed || status.Settings.Differ
+			if status.Streaming {
+				s.arrears.reach(status.Flushed)
+			}
 			n.observeReceiver(status)
 		}
 		if streams {
@@ -254,6 +258,7 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if r := n.reign; r != nil && r.history != nil {
 			s.failures, s.problem = 0, ""
 			r.flushed.observe(now, status.Flushed.LSN, status.Flushing && !status.Stirring)
+			r.written = Written{status.Flushed, asked.Round(0)}
 			n.observeSpeed(status)
 			for name, standby := range r.standbys {
 				standby.catchUp.observe(asked, *status)
@@ -547,7 +552,7 @@ func (n *Node) rebuild(beat *Heartbeat, why string, upstream Upstream) {
 	s := &n.server
 	n.note("rebuilding to follow %s: %s", beat.Upstream.Name, why)
 	s.state, s.run, s.trusted, s.following, s.status = stopping, n.newID(), false, 0, Status{}
-	s.plea, s.offCourse, s.differs, s.stuck, s.stoodDown = Plea{}, 0, 0, 0, stoodDown{}
+	s.plea, s.offCourse, s.differs, s.stuck, s.stoodDown, s.arrears = Plea{}, 0, 0, 0, stoodDown{}, arrears{}
 	if successor, named := n.record.Member(beat.Successor); named {
 		upstream.SuccessorAddr = successor.SQLAddr
 	}

@@ -37,7 +37,9 @@ type Snapshot struct {
 	// Acknowledged is when the latest heartbeat was sent that a quorum has answered.
 	Acknowledged time.Time
 	Quorum       Quorum
-	Admitted     []string // standbys that may serve reads
+	Admitted     []string // the home's standbys that may serve reads
+	Afar         []string // the far region's that have caught up likewise
+	Lag          *Lag
 	// Successor is the one of those that elections prefer, if any.
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
@@ -80,7 +82,11 @@ func (n *Node) Snapshot() Snapshot {
 		if standby := n.reign.standby(member.Name); n.since(standby.heard) < n.cfg.FailureTimeout {
 			s.Reports[member.Name] = standby.report
 		}
-		if n.admits(member.Name) && !member.Leaving && !n.reign.standby(member.Name).report.Jammed {
+		switch {
+		case !n.admits(member.Name) || member.Leaving || n.reign.standby(member.Name).report.Jammed:
+		case n.record.Far(member.Name):
+			s.Afar = append(s.Afar, member.Name)
+		default:
 			s.Admitted = append(s.Admitted, member.Name)
 		}
 	}
@@ -88,7 +94,7 @@ func (n *Node) Snapshot() Snapshot {
 		s.Successor = n.successor
 	}
 	s.CanHandOver, s.Resigning = n.canHandOver(), n.reign.notice != nil
-	s.Braking = n.reign.brake.delay > 0
+	s.Braking, s.Lag = n.reign.brake.delay > 0, n.lag()
 	return s
 }
 
@@ -114,7 +120,7 @@ func (n *Node) Warn(now time.Time, warning string) Output {
 
 func (n *Node) report() Report {
 	s := &n.server
-	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning, n.placementWarning()), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
+	r := Report{Role: n.role(), Host: n.cfg.Host, Problem: cmp.Or(n.outdated(), s.problem), Warning: cmp.Or(n.warning, s.status.Warning, n.regionWarning(), n.placementWarning()), Following: s.following, Run: s.run, Trusted: s.trusted, Flushed: s.status.Flushed}
 	r.Stirring = s.status.Stirring && n.since(s.answered) < n.cfg.Patience()
 	r.Streaming = s.state == following && s.status.Streaming && n.since(s.answered) < n.cfg.Patience()
 	if backlog := s.status.Flushed.LSN - min(s.status.Replayed, s.status.Flushed.LSN); r.Streaming && backlog > largeBacklog {
@@ -129,11 +135,11 @@ func (n *Node) report() Report {
 	}
 	r.Rebuilding, r.Diverged, r.Fit, r.Uptime = s.doing(OpRebuild), n.diverged(), n.fit(), n.uptime()
 	r.Reaches, r.Empty, r.Closed, r.Plea = n.reaches(), s.state == blank || r.Rebuilding, s.closed(), s.plea
-	if n.reign == nil {
+	if n.reign == nil && !n.record.Far(n.name()) {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""
 	}
-	r.Slots = s.status.Slots
+	r.Slots, r.Complete = s.status.Slots, s.arrears.complete
 	r.Replayed, r.Delayed, r.Locked, r.Settings, r.Jammed = s.status.Replayed, s.status.Delayed, s.status.Locked, s.status.Settings, s.jammed
 	if n.isOpen() && n.reign.stall != "" {
 		r.Warning = "commits stand still: " + n.reign.stall

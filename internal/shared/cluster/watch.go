@@ -81,6 +81,7 @@ func (n *Node) onHeartbeat(from string, beat *Heartbeat, current bool) {
 			n.hear(from)
 		}
 		n.successor = beat.Successor
+		n.server.arrears.await(beat.Written)
 		n.out.TestDisk = beat.Stall != "" && (n.server.trusted || beat.Upstream.History == nil)
 		n.out.Observe = beat.Bulletin != nil && n.server.state == following
 		w.beat, w.beatAt, w.caller, w.appoint, w.prefer = beat, n.now, "", nil, ""
@@ -178,7 +179,7 @@ func (n *Node) claim() {
 	if n.complains(w.since) {
 		n.note("no epoch is claimed yet: enough members agree %t: %s", possible, ballots)
 	}
-	if !possible || n.outdated() != "" {
+	if !possible || n.outdated() != "" || n.record.Far(n.name()) { // each step of its election would cross the link
 		return
 	}
 	// A primary that is still heard may serve again, if the store turns out to be down.

@@ -40,6 +40,9 @@ type world struct {
 	noStore  bool
 	embedded bool // see embeddedStore
 
+	linkDown     bool // between the regions
+	editsRegions bool // so the files are no guide to them
+
 	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
 	guarded      bool // see checkDiscard
@@ -86,9 +89,16 @@ func (t *timeline) Pop() any {
 }
 
 func newWorld(seed uint64, size int, flaws flaws) *world {
+	return newWorldIn(seed, make([]string, size), flaws)
+}
+
+// newWorldIn has a host for each entry of regions.
+func newWorldIn(seed uint64, regions []string, flaws flaws) *world {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]*host]bool{}, opening: map[uint64]announcement{}, flaws: flaws, failureTimeout: failureTimeout}
-	for range size {
-		w.initial = append(w.initial, w.addHost().member)
+	for _, region := range regions {
+		h := w.addHost()
+		h.member.Region = region
+		w.initial = append(w.initial, h.member)
 	}
 	for _, h := range w.hosts {
 		h.startAgent()
@@ -100,6 +110,9 @@ func newWorld(seed uint64, size int, flaws flaws) *world {
 func (w *world) addHost() *host {
 	name := fmt.Sprintf("db%d", len(w.hosts)+1)
 	h := &host{w: w, member: cluster.Member{Name: name, SQLAddr: name, AgentAddr: name}}
+	if len(w.initial) > 0 {
+		h.member.Region = w.initial[len(w.hosts)%len(w.initial)].Region
+	}
 	h.forgot = true // until it is first trusted, nothing tells it from a node that has lost its disk
 	h.origin = time.Unix(w.rng.Int64N(1e9), 0)
 	h.rate = 1 + max(0.02, w.flaws.drift)*(2*w.rng.Float64()-1)
@@ -176,7 +189,7 @@ func (w *world) deliver(from *host, m cluster.Message) {
 		copies = 2 * w.rng.IntN(2)
 	}
 	for ; copies > 0 && !w.cut[[2]*host{from, to}]; copies-- {
-		w.after(w.delay(2*ms), func() {
+		w.after(w.delay(2*ms)+distance(from.member.Region, to.member.Region), func() {
 			to.post(to.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Receive(now, m) })
 		})
 	}
@@ -197,7 +210,8 @@ func (w *world) update(h *host, u cluster.Update) {
 	if !w.reachesStore(h) {
 		return
 	}
-	w.after(w.delay(5*ms), func() {
+	way := distance(h.member.Region, w.record.Home())
+	w.after(w.delay(5*ms)+way, func() {
 		record, ok := cluster.Record{}, true
 		if w.embedded {
 			record, ok = w.changeEmbedded(h, u.Change)
@@ -206,12 +220,14 @@ func (w *world) update(h *host, u cluster.Update) {
 			record = w.record
 		}
 		if ok {
-			w.after(w.delay(2*ms), func() { answer(record, nil) })
+			w.after(w.delay(2*ms)+way, func() { answer(record, nil) })
 		}
 	})
 }
 
-func (w *world) reachesStore(h *host) bool { return !w.noStore && !w.cut[[2]*host{h, nil}] }
+func (w *world) reachesStore(h *host) bool {
+	return !w.noStore && !w.cut[[2]*host{h, nil}] && w.reachesHome(h)
+}
 
 func (w *world) change(change cluster.Change) {
 	next, changed := w.record.Apply(change)
@@ -221,9 +237,12 @@ func (w *world) change(change cluster.Change) {
 	if next.Claimed < w.record.Claimed || next.Epoch < w.record.Epoch {
 		w.violate("the record went back from %+v to %+v", w.record, next)
 	}
-	w.record = next
+	home := w.record.Home()
+	if w.record = next; !w.editsRegions {
+		w.checkHome()
+	}
 	for _, h := range w.hosts {
-		w.after(w.delay(3*ms), func() { h.learn(next) })
+		w.after(w.delay(3*ms)+distance(h.member.Region, home), func() { h.learn(next) })
 	}
 }
 
@@ -316,6 +335,6 @@ func (w *world) primary() *host {
 func (w *world) healthy() bool {
 	p, r := w.primary(), w.record
 	return p != nil && r.Claimed == r.Epoch && r.Next == nil && w.votersAreAsAsked() &&
-		len(r.Members)+len(r.Removed) == len(w.hosts) && len(p.node.Snapshot().Admitted) == len(r.Members)-1 &&
+		len(r.Members)+len(r.Removed) == len(w.hosts) && len(p.node.Snapshot().Admitted)+len(p.node.Snapshot().Afar) == len(r.Members)-1 &&
 		!slices.ContainsFunc(w.hosts, func(h *host) bool { return h.forgot && r.Votes(h.member.Name) })
 }

@@ -56,6 +56,7 @@ type Node struct {
 	Patroni string `toml:"patroni,omitempty"`
 
 	// These are nil or empty unless the file has them, since an earlier release would refuse them. See Placement.
+	Region   string `toml:"region,omitempty"`
 	Zone     string `toml:"zone,omitempty"`
 	Priority *int   `toml:"priority,omitempty"`
 	Voter    *bool  `toml:"voter,omitempty"`

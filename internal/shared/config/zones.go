@@ -13,9 +13,9 @@ const highestPriority = 1000
 // A zone's name is as a Kubernetes label's value, so that of any cloud will do.
 var zoneName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// Placement returns the node's zone and duties, with the defaults filled in.
+// Placement returns the node's region, zone and duties, with the defaults filled in.
 func (n Node) Placement() cluster.Placement {
-	return control.Duties{Zone: n.Zone, Priority: n.Priority, Voter: n.Voter, Reads: n.Reads}.Placement()
+	return control.Duties{Region: n.Region, Zone: n.Zone, Priority: n.Priority, Voter: n.Voter, Reads: n.Reads}.Placement()
 }
 
 func (c *checker) zone(key, name string) {
@@ -23,10 +23,11 @@ func (c *checker) zone(key, name string) {
 }
 
 func (c *checker) placements(f *File) {
-	var voters, zoned int
+	c.regions(f)
+	voters, zoned := map[string]int{}, 0
 	for _, n := range f.Nodes {
 		if !n.Placement().NonVoter {
-			voters++
+			voters[n.Region]++
 		}
 		if n.Zone != "" {
 			zoned++
@@ -44,7 +45,7 @@ func (c *checker) placements(f *File) {
 			continue
 		}
 		c.require(n.Priority == nil || *n.Priority >= 0 && *n.Priority <= highestPriority, table+"priority", "must be from 0 to %d", highestPriority)
-		c.require(!p.NonVoter || voters >= cluster.FewestVoters, table+"voter", "a failover needs %d voters, and the file leaves %d", cluster.FewestVoters, voters)
+		c.require(!p.NonVoter || voters[n.Region] >= cluster.FewestVoters, table+"voter", "a failover needs %d voters, and the file leaves %d", cluster.FewestVoters, voters[n.Region])
 		c.require(!p.NoReads || p.NonVoter, table+"reads", "can be false only with voter = false, since a failover waits for the voters' replay")
 	}
 }

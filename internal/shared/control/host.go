@@ -70,7 +70,8 @@ type Status struct {
 	Commits   CommitStatus  `json:"commits"`
 	Nodes     []NodeStatus  `json:"nodes"`
 	Proxies   []ProxyStatus `json:"proxies"`
-	Failovers []Failover    `json:"failovers"` // oldest first
+	Failovers []Failover    `json:"failovers"`         // oldest first
+	Regions   *RegionStatus `json:"regions,omitempty"` // nil unless there are two
 }
 
 // CommitStatus is the commit mode within a Status. It is empty unless the primary has answered.

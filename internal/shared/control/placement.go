@@ -2,8 +2,9 @@ package control
 
 import "holdfast/internal/shared/cluster"
 
-// Duties is a node's zone and duties, as operators write and read them. What is nil has its default.
+// Duties is a node's region, zone and duties, as operators write and read them. What is nil has its default.
 type Duties struct {
+	Region   string `json:"region,omitempty"`
 	Zone     string `json:"zone,omitempty"`
 	Priority *int   `json:"priority,omitempty"`
 	Voter    *bool  `json:"voter,omitempty"`
@@ -15,7 +16,7 @@ const DefaultPriority = 1
 
 // DutiesOf leaves out the defaults.
 func DutiesOf(p cluster.Placement) Duties {
-	d := Duties{Zone: p.Zone}
+	d := Duties{Region: p.Region, Zone: p.Zone}
 	if p.Preference != 0 {
 		d.Priority = new(p.Preference + DefaultPriority)
 	}
@@ -30,7 +31,7 @@ func DutiesOf(p cluster.Placement) Duties {
 
 // Placement is the inverse of DutiesOf.
 func (d Duties) Placement() cluster.Placement {
-	p := cluster.Placement{Zone: d.Zone, NonVoter: d.Voter != nil && !*d.Voter, NoReads: d.Reads != nil && !*d.Reads}
+	p := cluster.Placement{Region: d.Region, Zone: d.Zone, NonVoter: d.Voter != nil && !*d.Voter, NoReads: d.Reads != nil && !*d.Reads}
 	if d.Priority != nil {
 		p.Preference = *d.Priority - DefaultPriority
 	}

@@ -62,6 +62,7 @@ type ProxyInfo struct {
 	Config string `json:"config"` // the path by which ProxyPIDs finds all its processes
 	HTTP   string `json:"http"`   // the URL of its status page
 	Zone   string `json:"zone,omitempty"`
+	Region string `json:"region,omitempty"`
 }
 
 // NodeInfo is one node within Info. Its DSN goes straight to the server.
@@ -71,6 +72,7 @@ type NodeInfo struct {
 	AgentPID int    `json:"agent_pid"`
 	DataDir  string `json:"data_dir"`
 	Zone     string `json:"zone,omitempty"`
+	Region   string `json:"region,omitempty"`
 }
 
 // Start creates or reopens a cluster, and returns once a write can commit
@@ -273,13 +275,16 @@ func (c *Cluster) Info() Info {
 // Engine returns postgres or builtin.
 func (c *Cluster) Engine() string { return c.record.Engine }
 
+// Regions returns how many the cluster has, or zero.
+func (c *Cluster) Regions() int { return c.record.Regions }
+
 func (c *Cluster) info() Info {
 	info := Info{Proxies: []ProxyInfo{}}
 	for _, m := range c.members {
 		if m.isNode() {
-			info.Nodes = append(info.Nodes, NodeInfo{Name: m.name, DSN: m.dsn, AgentPID: m.pid(), DataDir: c.dataDir(m.name), Zone: m.zone})
+			info.Nodes = append(info.Nodes, NodeInfo{Name: m.name, DSN: m.dsn, AgentPID: m.pid(), DataDir: c.dataDir(m.name), Zone: m.zone, Region: m.region})
 		} else {
-			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), Config: c.ConfigPath(m.name), HTTP: m.http, Zone: m.zone})
+			info.Proxies = append(info.Proxies, ProxyInfo{Name: m.name, DSN: m.dsn, PID: m.pid(), Config: c.ConfigPath(m.name), HTTP: m.http, Zone: m.zone, Region: m.region})
 		}
 	}
 	return info

@@ -31,8 +31,11 @@ type record struct {
 	Etcd     int    `json:"etcd_nodes"`          // nodes up to this number embed etcd
 	LastNode int    `json:"last_node,omitempty"` // so that the number of a removed node is not used again
 	Zones    int    `json:"zones,omitempty"`
-	Secret   string `json:"secret"`
-	Password string `json:"password"`
+	Regions  int    `json:"regions,omitempty"`
+	// PerRegion is how many nodes each region began with. Later nodes are dealt into them, and Etcd counts within each.
+	PerRegion int    `json:"nodes_per_region,omitempty"`
+	Secret    string `json:"secret"`
+	Password  string `json:"password"`
 }
 
 // openRecord reads the folder's record, or makes one that is not yet saved.
@@ -58,6 +61,8 @@ func openRecord(o Options) (record, error) {
 		return newRecord(o) // the first start failed early, perhaps over these very choices
 	case o.Engine != "" && o.Engine != r.Engine:
 		return r, fmt.Errorf("%s holds a cluster of the %s engine, not %s", o.Dir, r.Engine, o.Engine)
+	case o.Regions != 0 && o.Regions != r.Regions:
+		return r, fmt.Errorf("%s holds a cluster with %d regions, not %d", o.Dir, r.Regions, o.Regions)
 	}
 	r.PGBin, r.Port, r.Zones = cmp.Or(o.PGBin, r.PGBin), o.Port, cmp.Or(o.Zones, r.Zones)
 	return r, nil
@@ -80,7 +85,10 @@ func newRecord(o Options) (record, error) {
 		Version: recordVersion, Engine: cmp.Or(o.Engine, DefaultEngine), PGBin: o.PGBin, Port: o.Port, Zones: o.Zones,
 		Etcd: config.EtcdMembers(o.Replicas + 1), Secret: rand.Text(), Password: rand.Text(),
 	}
-	for n := 1; n <= o.Replicas+1; n++ {
+	if r.Regions = o.Regions; r.Regions > 0 {
+		r.PerRegion = o.Replicas + 1
+	}
+	for n := 1; n <= max(1, o.Regions)*(o.Replicas+1); n++ {
 		r.Nodes = append(r.Nodes, n)
 	}
 	// Data without its record has passwords that we no longer know.

@@ -73,7 +73,7 @@ func (c *Cluster) checkStandbys(ctx context.Context) error {
 		return err
 	}
 	for _, n := range status.Nodes {
-		if n.Name != status.Primary && !n.Readable && (!n.Placement().NoReads || !n.Streaming) {
+		if n.Name != status.Primary && !n.Readable && (status.MeantForReads(n) || !n.Streaming) {
 			return fmt.Errorf("%s is not ready (%s %s)", n.Name, n.Role, n.Detail)
 		}
 	}

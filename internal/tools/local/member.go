@@ -23,6 +23,7 @@ const (
 
 // member is one agent or proxy, through all its restarts.
 type member struct {
+	region  string
 	zone    string
 	name    string
 	command string // "agent" or "proxy"

@@ -51,7 +51,9 @@ type Options struct {
 	// Replicas is the number of standbys in a new Dir. An existing one keeps its nodes.
 	Replicas int
 	// Zones is how many the members are dealt into. Zero means those of an existing Dir, or none.
-	Zones     int
+	Zones int
+	// Regions is how many a new Dir has, each with a node more than Replicas. The proxies are dealt into them.
+	Regions   int
 	Backends  int    // zero means DefaultBackends
 	Port      int    // zero means DefaultPort
 	Binary    string // of holdfast; empty means this program
@@ -85,6 +87,10 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("the number of replicas must be from 0 to %d", maxNodes-1)
 	case o.Zones < 0 || o.Zones > maxNodes:
 		return fmt.Errorf("the number of zones must be from 0 to %d", maxNodes)
+	case o.Regions < 0 || o.Regions > 2:
+		return errors.New("the number of regions must be from 0 to 2")
+	case o.Regions*(o.Replicas+1) > maxNodes:
+		return fmt.Errorf("the regions can have %d nodes in all", maxNodes)
 	case o.Backends < 1:
 		return errors.New("the number of backends must be at least 1")
 	case o.Port < 1 || o.Port+PortSpan > 1<<16:

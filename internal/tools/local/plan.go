@@ -52,10 +52,22 @@ func (c *Cluster) zone(n int) string {
 	return "zone" + strconv.Itoa((n-1)%c.record.Zones+1)
 }
 
+// region is the nth of those that members are dealt into.
+func (c *Cluster) region(n int) string {
+	if c.record.Regions <= 0 {
+		return ""
+	}
+	return "region" + strconv.Itoa((n-1)%c.record.Regions+1)
+}
+
 func (c *Cluster) node(n int) config.Node {
 	name, first := nodeName(n), 2*maxProxies+(n-1)*portsPerNode
 	node := config.Node{Name: name, SQL: c.addr(name, first), Agent: c.addr(name, first+1), Zone: c.zone(n)}
-	if n <= c.record.Etcd {
+	rank := n // within its region
+	if node.Region = c.region(n); n <= c.record.Regions*c.record.PerRegion {
+		node.Region, rank = c.region((n-1)/c.record.PerRegion+1), (n-1)%c.record.PerRegion+1
+	}
+	if rank <= c.record.Etcd {
 		node.EtcdPeer, node.EtcdClient = c.addr(name, first+2), c.addr(name, first+3)
 	}
 	return node
@@ -89,7 +101,7 @@ func (c *Cluster) directRules() []string {
 // planNode writes the configuration of node n.
 func (c *Cluster) planNode(n int) (*member, error) {
 	node := c.node(n)
-	m := &member{name: node.Name, zone: node.Zone, command: "agent", dsn: c.dsn(node.SQL), listens: []string{node.SQL, node.Agent}}
+	m := &member{name: node.Name, region: node.Region, zone: node.Zone, command: "agent", dsn: c.dsn(node.SQL), listens: []string{node.SQL, node.Agent}}
 	if node.EtcdPeer != "" {
 		m.listens = append(m.listens, node.EtcdPeer, node.EtcdClient)
 	}
@@ -116,7 +128,7 @@ func (c *Cluster) planNode(n int) (*member, error) {
 func (c *Cluster) planProxy(n int) (*member, error) {
 	name := proxyName(n)
 	listen, http := c.addr(name, n-1), c.addr(name, maxProxies+n-1)
-	m := &member{name: name, zone: c.zone(n), command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
+	m := &member{name: name, region: c.region(n), zone: c.zone(n), command: "proxy", dsn: c.dsn(listen), http: "http://" + http, listens: []string{listen, http}}
 	f, err := c.writeConfig(name, func(f *config.File) error {
 		f.Proxy.Name, f.Proxy.Listen, f.Proxy.HTTP = name, listen, http
 		f.Proxy.Zone = m.zone

@@ -116,18 +116,24 @@ function nodeCard(node, cluster) {
   const tone = leads && cluster.serving ? "primary" : following ? "replica" : "bad";
   let note = node.detail || "not streaming";
   if (leads) note = cluster.serving ? `commits wait for ${cluster.quorum} standby${cluster.quorum === 1 ? "" : "s"}` : node.detail || "not serving";
-  if (following) note = `${bytes(node.lag_bytes)} behind · ${node.readable ? "serves reads" : "no reads yet"}`;
+  if (following) note = `${bytes(node.lag_bytes)} behind · ${node.readable ? "serves reads" : node.region && node.region === cluster.regions?.far ? "far region" : "no reads yet"}`;
   if (node.promotable) note += " · can be promoted";
   const obstacle = node.obstacle ? [html("small", { class: "obstacle" }, `Cannot be promoted: ${node.obstacle}`)] : [];
   const place = leads ? "" : following ? "follower" : "follower detached";
   return html("div", { class: `node ${place}`, "data-name": node.name, "data-role": node.role },
     html("b", {}, node.name), html("span", { class: `badge ${tone}` }, node.role),
-    html("small", {}, node.zone ? `${node.sql_addr} · zone ${node.zone}` : node.sql_addr), html("small", { class: "state" }, note), ...obstacle);
+    html("small", {}, [node.sql_addr, node.region && `region ${node.region}`, node.zone && `zone ${node.zone}`].filter(Boolean).join(" · ")), html("small", { class: "state" }, note), ...obstacle);
+}
+
+function regionNote(regions) {
+  if (!regions) return "";
+  const { home, far, lag } = regions;
+  return ` · home is ${home}` + (lag ? ` · ${far} is ${lag.at_least ? "at least " : ""}${lag.seconds.toFixed(1)} s and ${bytes(lag.bytes)} behind` : "");
 }
 
 function showCluster({ cluster, cluster_known }) {
   const leads = (node) => Number(node.name === cluster.primary);
-  show("cluster-note", [cluster_known ? `epoch ${cluster.epoch}` : "no agent answers; this is the last known state"]);
+  show("cluster-note", [cluster_known ? `epoch ${cluster.epoch}${regionNote(cluster.regions)}` : "no agent answers; this is the last known state"]);
   byId("topology").classList.toggle("stale", !cluster_known);
   show("topology", (cluster.nodes ?? []).toSorted((a, b) => leads(b) - leads(a)).map((node) => nodeCard(node, cluster)));
   show("failovers", (cluster.failovers ?? []).toReversed().map((f) =>
