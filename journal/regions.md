@@ -1,0 +1,36 @@
+# A second region
+
+**Decision.** The far region's nodes are members without a vote. The home is wherever the voters are, and each region embeds an etcd of its own.
+
+## The problem
+
+A cluster spanned one region. Nodes with `voter = false` could already follow from afar, but trials by hand at 60 ms showed three faults.
+A move by editing the files left no primary for 70 s with the default timers. Moving etcd that way left no etcd. And after a forced move both regions took writes, and each passed `holdfast check`.
+
+## Where the home is stored
+
+| Option | Verdict |
+|---|---|
+| A field of the record | It can disagree with `Voters`, and an earlier release drops it when it stores the record. Argued only |
+| **The region of the voters** | Chosen. A record without regions is byte for byte as before, and whatever changes the voters changes the home in the same write |
+
+The price is that a member's region must never change, or an edit of one file would move the home. The record keeps the first that it has (`inRegion`), and the agent refuses the file.
+
+## etcd
+
+| Option | Verdict |
+|---|---|
+| One etcd, whose seats move one at a time | Six changes of membership for a move, with Raft across the link in between, on an election timeout of 250 ms. A cut in the middle can leave a majority on neither side. After the home's loss etcd has to be founded again. Argued only |
+| **One for each region, of which the home's is in charge** | Chosen. The write that moves the home is its etcd's last. The store already gave the record back to an etcd that had lost it, and that is the hand-over. It took about 60 lines |
+
+Before the first epoch there is no home, so the region whose name sorts first is in charge. All founders vote in the first election, as before, so a region that comes back empty cannot found a second cluster.
+
+## Reads
+
+Far standbys serve none. A proxy that knows no better would send a home client's read over the link whenever the cluster is idle, and a cut would then cost that client.
+A far proxy's fresh read needs the frontier from the primary anyway, so a local standby would save it one round trip of two.
+
+## The lag
+
+Heartbeats to far nodes carry the primary's position and its time, and the node reports the latest that it has flushed. Both times are the primary's, so clocks need not agree.
+PostgreSQL's `flush_lag` was no use: it vanishes with the connection, which is when it matters.
