@@ -79,6 +79,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A rewind of our own](rewind.md)
 - [A crashed primary's files](crashed-primary.md)
 - [Zones, priorities and nodes that do not vote](zones.md)
+- [A second region](regions.md)
 - [An archive with no hole](archive.md)
 - [Subscriptions that outlive a failover](subscriptions.md)
 - [Logical slots follow the primary](change-streams.md)
