@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is {{ $value | humanize1024 }}B behind. It serves no reads, and would be slow to promote."
 
+      - alert: HoldfastRegionLagging
+        expr: max by (job, region) (holdfast_region_lag_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Region {{ $labels.region }} is {{ $value | humanizeDuration }} behind. The loss of the home would cost those commits."
+
       - alert: HoldfastFailover
         expr: max by (job) (changes(holdfast_epoch[10m])) > 0 and min by (job) (min_over_time(holdfast_epoch[10m])) > 0
         labels: {severity: warning}

@@ -186,6 +186,16 @@ var clusterMetrics = []metric[control.Status]{
 		}
 	}},
 	perNode("node_lag_bytes", "WAL that a streaming standby has yet to replay.", func(_ *control.Status, n control.NodeStatus) float64 { return float64(n.LagBytes) }),
+	regionLag("region_lag_seconds", "How long ago the far region last had every commit.", func(l *control.RegionLag) float64 { return l.Seconds }),
+	regionLag("region_lag_bytes", "WAL that no node of the far region has flushed.", func(l *control.RegionLag) float64 { return float64(l.Bytes) }),
+}
+
+func regionLag(name, help string, value func(*control.RegionLag) float64) metric[control.Status] {
+	return metric[control.Status]{name, "region", help, func(s *control.Status, e emit) {
+		if s.Regions != nil && s.Regions.Lag != nil {
+			e(value(s.Regions.Lag), s.Regions.Far)
+		}
+	}}
 }
 
 func newLoginFailures() *prometheus.CounterVec {
