@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/reloads"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
@@ -48,6 +49,8 @@ type database struct {
 	reuse   reuse.Database
 	config  replay.ServerConfig
 	reloads reloads.Reloads
+
+	domainChecks judgement.DomainChecks
 }
 
 // Gone ends the sessions of a database that is gone, as DROP DATABASE ... WITH (FORCE) does.

@@ -106,7 +106,8 @@ func (s *Session) sendCheck(role exchange.Role, args ...[]byte) {
 		form, args = judgement.Signed, append(args, []byte(sign))
 	} else if !w.HasBlock() || role != exchange.Support || s.differsInSettings() {
 		if domains := b.domainsToCheck(); domains != nil {
-			form, args = judgement.OfDomains, append(args, domains...)
+			form, domains = s.class.db.domainChecks.Form(domains, fails)
+			args = append(args, domains...)
 		}
 		w.judgement.DomainsChecked()
 	}

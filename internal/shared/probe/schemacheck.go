@@ -44,17 +44,25 @@ const IdleDomain = `select oid from pg_type where typname = 'time_stamp' and typ
 const DomainVersion = `pg_catalog.hashtextextended(pg_catalog.concat(oid, ' ', typnamespace, ' ', typname, ' ', typdefaultbin), '0')`
 
 // A backend forgets every domain's constraints when any constraint changes, and reading those of the IdleDomain again costs an index scan.
-// No cache shows the rest, so the rows are compared. A snapshot from before a change shows only that the row has been replaced.
-// That locks pg_type until the transaction ends.
-func domainsChanged(idle, oids, versions string) string {
+func constraintsChanged(idle string) string {
 	const scans = `pg_catalog.pg_stat_get_xact_numscans('2666')`
-	return ` or ` + scans + ` is distinct from case when pg_catalog.domain_in(null, ` + idle + `::pg_catalog.oid, '-1') is null then ` + scans + ` end
+	return ` or ` + scans + ` is distinct from case when pg_catalog.domain_in(null, ` + idle + `::pg_catalog.oid, '-1') is null then ` + scans + ` end`
+}
+
+// ConstraintCheck returns the check for statements that rest on domains, but neither name one nor take its default.
+// The OID of the IdleDomain is in the text, since a statement without parameters is planned only once.
+func ConstraintCheck(idle string) string { return SchemaCheck + constraintsChanged("'"+idle+"'") }
+
+// No cache shows the rest, so the rows are compared. A snapshot from before a change shows only that the row has been replaced.
+// That locks pg_type until the transaction ends. The planner is not shown the OIDs, or it would never keep a plan.
+func domainsChanged(idle, oids, versions string) string {
+	return constraintsChanged(idle) + `
  or ` + versions + `::pg_catalog.int8 operator(pg_catalog.<>) (select coalesce(pg_catalog.bit_xor(` + DomainVersion + `), '0') from pg_catalog.pg_type
- where oid operator(pg_catalog.=) any (pg_catalog.string_to_array(` + oids + `, ',')::pg_catalog.oid[])
+ where oid operator(pg_catalog.=) any ((select pg_catalog.string_to_array(` + oids + `, ',')::pg_catalog.oid[])::pg_catalog.oid[])
  and (xmax operator(pg_catalog.=) '0'::pg_catalog.xid or pg_catalog.current_setting('transaction_isolation') operator(pg_catalog.=) 'read committed'))`
 }
 
-// These are the checks for statements that rest on domains. Their last three texts are the OID of the IdleDomain,
+// These are the checks for the others. Their last three texts are the OID of the IdleDomain,
 // the domains' OIDs with commas, and the exclusive or of the DomainVersion that is known of each.
 var (
 	DomainCheck        = SchemaCheck + domainsChanged("$1", "$2", "$3")

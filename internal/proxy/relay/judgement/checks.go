@@ -141,11 +141,31 @@ type CheckForm struct{ Answering, Failing *session.Statement }
 var (
 	Plain     = CheckForm{session.Own(probe.SchemaCheck), session.Own(probe.FailingSchemaCheck, exchange.OIDText)}
 	Signed    = CheckForm{session.Own(probe.SignedSchemaCheck, exchange.OIDText), session.Own(probe.FailingSignedSchemaCheck, exchange.OIDText, exchange.OIDText)}
-	OfDomains = CheckForm{
+	ofDomains = CheckForm{
 		session.Own(probe.DomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText),
 		session.Own(probe.FailingDomainCheck, exchange.OIDText, exchange.OIDText, exchange.OIDText, exchange.OIDText),
 	}
 )
+
+// DomainChecks makes the check for a database's domains.
+type DomainChecks struct {
+	idle        string
+	constraints CheckForm
+}
+
+// Form takes the result of effects.Analyzer.DomainCheckArguments, and returns the check and its last arguments.
+func (d *DomainChecks) Form(args [][]byte, fails bool) (CheckForm, [][]byte) {
+	switch {
+	case len(args) > 1:
+		return ofDomains, args
+	case fails:
+		return ofDomains, append(args, []byte("0"), []byte("0"))
+	case d.idle != string(args[0]):
+		d.idle = string(args[0])
+		d.constraints.Answering = session.Own(probe.ConstraintCheck(d.idle))
+	}
+	return d.constraints, nil
+}
 
 // CREATE INDEX CONCURRENTLY and its like wait for the old snapshots and the lock holders on the primary, and know nothing of a
 // replica's. A read there can be overtaken by one, and use an index or a file that lacks its rows. The replica's reply is
