@@ -8,6 +8,7 @@ import (
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/reloads"
+	"holdfast/internal/proxy/relay/reset"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/schemawatch"
@@ -51,6 +52,7 @@ type database struct {
 	reloads reloads.Reloads
 
 	domainChecks judgement.DomainChecks
+	paths        reset.Paths
 }
 
 // Gone ends the sessions of a database that is gone, as DROP DATABASE ... WITH (FORCE) does.

@@ -17,10 +17,12 @@ func answersReset(s *Session, q *effects.Query) bool {
 	}
 	var answer reset.Answer
 	var ok bool
+	db := s.class.db
+	paths := db.paths.Under(s.class.logins.Standing(&s.settings, "quote_all_identifiers"), db.config.Values())
 	if c := &w.Script; !c.Active() {
-		answer, ok = reset.Batch{Has: &s.statements, Most: s.r.cfg.MaxStatements, Analyze: s.quick}.Answer(w.unread())
+		answer, ok = reset.Batch{Has: &s.statements, Most: s.r.cfg.MaxStatements, Paths: paths, Analyze: s.quick}.Answer(w.unread())
 	} else if c.Next() == 0 {
-		answer, ok = reset.OfQuery(q, c.Text(), &s.statements)
+		answer, ok = reset.OfQuery(q, c.Text(), &s.statements, paths)
 	}
 	if !ok || s.repeatsLoss(q, q.Statements[:1]) {
 		return ok
@@ -45,6 +47,10 @@ func free(s *Session, answer *reset.Answer) {
 	frees := answer.Frees
 	if settings, params, changed := answer.Settings(&s.settings, &s.startup, s.reported(), s.greeted); changed {
 		s.customs().ResetTo(settings)
+		s.w.oweParameters(params)
+	}
+	if params, changed := answer.SetPath(&s.settings, s.reported()); changed {
+		s.replaceSettings(s.settings)
 		s.w.oweParameters(params)
 	}
 	if frees&effects.FreesCursors != 0 {

@@ -54,6 +54,16 @@ func (p *Parameters) With(lookup func(name string) *string) *Parameters {
 	return NewParameters(&values)
 }
 
+// Changed returns a copy that has another value for a parameter, or p if the server does not report that.
+func (p *Parameters) Changed(name, value string) *Parameters {
+	if !p.values.Has(name) {
+		return p
+	}
+	values := p.values.Clone()
+	values.Set(name, value)
+	return NewParameters(&values)
+}
+
 // Updated returns a copy that has the values now reported for the names that
 // follows accepts, or nil if none of those has changed.
 func (p *Parameters) Updated(reported *Settings, follows func(name string) bool) *Parameters {

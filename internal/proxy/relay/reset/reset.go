@@ -1,4 +1,4 @@
-// Package reset answers the requests with which pools clear a session: DISCARD ALL, and the statements that it stands for.
+// Package reset answers the requests with which pools clear a session: DISCARD ALL, and the statements that it stands for. For SET search_path, see path.go.
 //
 // A session without a backend of its own is only values in the proxy, so no server has anything of its to free.
 // A request is answered here if it is a whole transaction, has nothing but such statements, and cannot fail.
@@ -24,6 +24,26 @@ type Answer struct {
 	Replies []byte
 	Size    int      // of a batch's messages, up to its Sync
 	Parsed  []Parsed // the statements that a batch leaves
+
+	path string // the search path that it leaves, if it sets one
+}
+
+// command is one of its statements. The zero value is any other.
+type command struct {
+	frees effects.Frees
+	path  string
+}
+
+// commandOf takes a text and its analysis, which may be nil.
+func commandOf(q *effects.Query, text []byte, paths *Paths) command {
+	switch {
+	case q == nil || len(q.Statements) != 1 || !isPlain(text):
+	case !assignsPath(&q.Statements[0]):
+		return command{frees: q.Statements[0].Frees}
+	case paths.of(text) != "":
+		return command{setsPath, paths.of(text)}
+	}
+	return command{}
 }
 
 // Parsed is a statement that a batch has prepared.
@@ -34,10 +54,16 @@ type Parsed struct {
 }
 
 // Begins reports whether a request that starts with these statements may be one.
-func Begins(q *effects.Query) bool { return len(q.Statements) > 0 && q.Statements[0].Frees != 0 }
+func Begins(q *effects.Query) bool {
+	return len(q.Statements) > 0 && (q.Statements[0].Frees != 0 || assignsPath(&q.Statements[0]))
+}
 
 // OfQuery answers a Query in a session that has those statements.
-func OfQuery(q *effects.Query, text []byte, has *session.Statements) (a Answer, ok bool) {
+func OfQuery(q *effects.Query, text []byte, has *session.Statements, paths *Paths) (a Answer, ok bool) {
+	if c := commandOf(q, text, paths); c.frees == setsPath {
+		a.execute(c)
+		return a, true
+	}
 	for i := range q.Statements {
 		frees := q.Statements[i].Frees
 		if frees == 0 || frees == effects.FreesAll && len(q.Statements) > 1 { // that would be in a block
@@ -46,7 +72,7 @@ func OfQuery(q *effects.Query, text []byte, has *session.Statements) (a Answer, 
 		if frees == effects.FreesLocks {
 			a.describe(frees, pgproto3.TextFormat)
 		}
-		a.execute(frees)
+		a.execute(command{frees: frees})
 	}
 	return a, isPlain(text) && a.leavesNoPlans(has)
 }
@@ -62,10 +88,14 @@ func (a *Answer) leavesNoPlans(has *session.Statements) bool {
 var tags = map[effects.Frees]string{
 	effects.FreesAll: "DISCARD ALL", effects.FreesCursors: "CLOSE CURSOR ALL", effects.FreesIdentity: "SET", effects.FreesSettings: "RESET",
 	effects.FreesStatements: "DEALLOCATE ALL", effects.FreesChannels: "UNLISTEN", effects.FreesLocks: "SELECT 1",
-	effects.FreesPlans: "DISCARD PLANS", effects.FreesTemporaries: "DISCARD TEMP", effects.FreesSequences: "DISCARD SEQUENCES",
+	effects.FreesPlans: "DISCARD PLANS", effects.FreesTemporaries: "DISCARD TEMP", effects.FreesSequences: "DISCARD SEQUENCES", setsPath: "SET",
 }
 
-func (a *Answer) execute(frees effects.Frees) {
+func (a *Answer) execute(c command) {
+	frees := c.frees
+	if frees&(setsPath|effects.FreesSettings) != 0 {
+		a.path = c.path
+	}
 	if a.Frees |= frees; frees == effects.FreesLocks {
 		a.Replies, _ = (&pgproto3.DataRow{Values: [][]byte{{}}}).Encode(a.Replies) // only a huge message fails
 	}
@@ -86,14 +116,15 @@ func (a *Answer) reply(kind byte) { a.Replies = wire.Begin(a.Replies, kind) }
 
 // Batch is what a request in the extended protocol is read against.
 type Batch struct {
-	Has  *session.Statements
-	Most int // named statements
+	Has   *session.Statements
+	Most  int // named statements
+	Paths *Paths
 	// Analyze returns nil if it cannot tell at once.
 	Analyze func(text []byte) *effects.Query
 
 	answer Answer
-	portal []byte        // the name of the latest
-	bound  effects.Frees // its statement, until it is executed
+	portal []byte  // the name of the latest
+	bound  command // its statement, until it is executed
 	format int16
 }
 
@@ -149,25 +180,16 @@ func (b *Batch) find(name []byte) (text []byte, found bool) {
 	return st.Written(), true
 }
 
-// read returns nil unless the text is one such statement.
-func (b *Batch) read(text []byte) *effects.Query {
-	if q := b.Analyze(text); q != nil && len(q.Statements) == 1 && Begins(q) && isPlain(text) {
-		return q
+func (b *Batch) lookUp(name []byte) command {
+	if text, _ := b.find(name); isPlainName(name) {
+		return commandOf(b.Analyze(text), text, b.Paths)
 	}
-	return nil
-}
-
-func (b *Batch) lookUp(name []byte) effects.Frees {
-	text, _ := b.find(name)
-	if q := b.read(text); q != nil && isPlainName(name) {
-		return q.Statements[0].Frees
-	}
-	return 0
+	return command{}
 }
 
 func (b *Batch) parse(name, text, types []byte) bool {
-	q := b.read(text)
-	if _, taken := b.find(name); q == nil || !isPlainName(name) || !bytes.Equal(types, frontend.NoParameters) ||
+	q := b.Analyze(text)
+	if _, taken := b.find(name); commandOf(q, text, b.Paths).frees == 0 || !isPlainName(name) || !bytes.Equal(types, frontend.NoParameters) ||
 		len(name) > 0 && (taken || b.Has.Len()+len(b.answer.Parsed) >= b.Most) {
 		return false
 	}
@@ -177,14 +199,14 @@ func (b *Batch) parse(name, text, types []byte) bool {
 }
 
 func (b *Batch) bind(body *wire.Reader) bool {
-	portal, frees := body.String(), b.lookUp(body.String())
+	portal, c := body.String(), b.lookUp(body.String())
 	_, formats := oneFormat(body)
 	values := body.Uint16()
 	format, results := oneFormat(body)
-	if frees == 0 || !formats || values != 0 || !results || len(portal) > 0 && (b.portal != nil || !isPlainName(portal)) || len(b.portal) > 0 {
+	if c.frees == 0 || !formats || values != 0 || !results || len(portal) > 0 && (b.portal != nil || !isPlainName(portal)) || len(b.portal) > 0 {
 		return false
 	}
-	b.portal, b.bound, b.format = portal, frees, format
+	b.portal, b.bound, b.format = portal, c, format
 	b.answer.reply(wire.BindComplete)
 	return true
 }
@@ -205,17 +227,17 @@ func oneFormat(body *wire.Reader) (format int16, ok bool) {
 
 func (b *Batch) describe(kind byte, name []byte) bool {
 	if kind == 'S' {
-		frees := b.lookUp(name)
+		frees := b.lookUp(name).frees
 		b.answer.Replies = append(b.answer.Replies, frontend.DescribeNoParameters...)
 		b.answer.describe(frees, pgproto3.TextFormat)
 		return frees != 0
 	}
-	b.answer.describe(b.bound, b.format)
-	return kind == 'P' && b.bound != 0 && bytes.Equal(name, b.portal)
+	b.answer.describe(b.bound.frees, b.format)
+	return kind == 'P' && b.bound.frees != 0 && bytes.Equal(name, b.portal)
 }
 
 func (b *Batch) execute(portal []byte, limit int) bool {
-	a, frees := &b.answer, b.bound
+	a, frees := &b.answer, b.bound.frees
 	if frees == 0 || !bytes.Equal(portal, b.portal) || frees == effects.FreesAll && a.Frees != 0 || // that would be in a pipeline
 		frees == effects.FreesLocks && limit == 1 { // and this suspended
 		return false
@@ -223,8 +245,8 @@ func (b *Batch) execute(portal []byte, limit int) bool {
 	if frees&effects.FreesStatements != 0 {
 		a.Parsed = slices.DeleteFunc(a.Parsed, func(p Parsed) bool { return p.Name != "" })
 	}
-	b.bound = 0
-	a.execute(frees)
+	a.execute(b.bound)
+	b.bound = command{}
 	return true
 }
 
