@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/slots"
 	"holdfast/internal/shared/cluster"
@@ -225,5 +226,29 @@ func (s *Server) Follow(ctx context.Context, upstream cluster.Upstream) error {
 	}
 	// The receiver ignores the last word. It keeps the login that copies failover slots from counting as a client's.
 	conninfo := s.conninfo(upstream.SQLAddr, pgnode.StandbyName(s.Opts.Name, upstream.Epoch)) + " replication=database"
-	return errors.Join(s.writeRole(role{conninfo: conninfo, slot: slots.Name(s.Opts.Name)}), s.Reload())
+	if err := errors.Join(s.writeRole(role{conninfo: conninfo, slot: slots.Name(s.Opts.Name)}), s.Reload()); err != nil {
+		return err
+	}
+	if forks && settled.LSN < upstream.History[len(upstream.History)-1].Start {
+		s.hastenSwitch(ctx, upstream.Epoch)
+	}
+	return nil
+}
+
+const switchState = `select coalesce((select received_tli from pg_stat_get_wal_receiver()), 0),
+  coalesce((select pid from pg_stat_get_activity(null) where wait_event = 'RecoveryRetrieveRetryInterval'), 0)`
+
+// hastenSwitch is for a standby that lacks the end of the last timeline. It streams that first, and takes the stream's end
+// for a failure, after which it would sleep out wal_retrieve_retry_interval while the new primary waits for its quorum.
+func (s *Server) hastenSwitch(ctx context.Context, epoch uint64) {
+	for until := time.Now().Add(pgconf.RetryInterval); time.Now().Before(until) && wait.Sleep(ctx, 2*time.Millisecond) == nil; {
+		var timeline uint64
+		var asleep int
+		if s.ops.Row(ctx, switchState, &timeline, &asleep) != nil || timeline >= epoch {
+			return // an error only costs time
+		}
+		if asleep != 0 {
+			_ = syscall.Kill(asleep, syscall.SIGHUP) // likewise
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"holdfast/internal/agent/loggate"
 )
@@ -34,23 +35,25 @@ func (o Values) Reserved() (names []string) {
 // Fixed is what the promises rest on. It goes on the command line, which
 // neither a settings file nor ALTER SYSTEM can override.
 var Fixed = map[string]string{
-	"fsync":                    "on",
-	"full_page_writes":         "on",
-	"wal_log_hints":            "on", // a rewind needs it where there are no checksums
-	"synchronous_commit":       "on",
-	"hot_standby":              "on",
-	"restart_after_crash":      "off", // a crash restart would fork history within one timeline
-	"recovery_target_timeline": "latest",
-	"recovery_target":          "", // a settings file may have one left from a restore
-	"recovery_target_lsn":      "",
-	"recovery_target_name":     "",
-	"recovery_target_time":     "",
-	"recovery_target_xid":      "",
-	"restore_command":          "", // a detached standby must have no other source of log
-	"track_activities":         "on",
-	// One failed connect costs a failover this long.
-	"wal_retrieve_retry_interval": "100ms",
+	"fsync":                       "on",
+	"full_page_writes":            "on",
+	"wal_log_hints":               "on", // a rewind needs it where there are no checksums
+	"synchronous_commit":          "on",
+	"hot_standby":                 "on",
+	"restart_after_crash":         "off", // a crash restart would fork history within one timeline
+	"recovery_target_timeline":    "latest",
+	"recovery_target":             "", // a settings file may have one left from a restore
+	"recovery_target_lsn":         "",
+	"recovery_target_name":        "",
+	"recovery_target_time":        "",
+	"recovery_target_xid":         "",
+	"restore_command":             "", // a detached standby must have no other source of log
+	"track_activities":            "on",
+	"wal_retrieve_retry_interval": RetryInterval.String(),
 }
+
+// RetryInterval is what one failed connect costs a failover.
+const RetryInterval = 100 * time.Millisecond
 
 // managed is what the agent changes while the server runs, or derives from the node's addresses.
 var managed = []string{
