@@ -1,10 +1,13 @@
 package commit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"holdfast/internal/proxy/replay"
+	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
 
@@ -35,6 +38,62 @@ func TestTheForecastListsWhatAFailoverWouldRefuse(t *testing.T) {
 			if client.Exec(t, "commit"); slices.Equal(before, count()) == c.listed {
 				t.Errorf("%q beside %q: listed is %t", c.write, c.meanwhile, !c.listed)
 			}
+		}
+	})
+}
+
+// differing show something that every run makes anew, or only seem to.
+var differing = []generating{
+	{name: "the wall clock", refused: replay.RepliesDiffer, before: []string{"Query insert into stamp values ('a', clock_timestamp()) returning at"}},
+	{name: "the wall clock, unseen", before: []string{"Query insert into stamp values ('a', clock_timestamp()) returning v, at is null, at < 'infinity'"}},
+	{name: "chance in a query", refused: replay.RepliesDiffer, before: []string{insertOne, "Run select md5(r::text) from (select random() r) x | Sync"}},
+	{name: "the xid", refused: replay.RepliesDiffer, before: []string{"Query insert into stamp values ('b') returning xmin"}},
+	{name: "a computed default", refused: replay.RepliesDiffer, admin: "create table coded (v text, code text default md5(random()::text))",
+		before: []string{"Query with c as (insert into coded (v) values ('a') returning *) select to_json(c) from c"}},
+	{name: "a computed default, unseen", admin: "create table coded (v text, code text default md5(random()::text))",
+		before: []string{"Query with c as (insert into coded (v) values ('a') returning *) select v, count(c) from c group by v"}},
+	{name: "a hash of the id", refused: replay.RepliesDiffer, before: []string{"Query insert into t (v) values ('a') returning md5(id::text)"}},
+	{name: "a function's id", refused: replay.RepliesDiffer, before: []string{"Query select place()"},
+		admin: "create function place() returns int language sql as $$ insert into t default values returning id $$"},
+	{name: "a function that shows nothing", before: []string{"Query select file()"},
+		admin: "create function file() returns void language sql as $$ insert into t default values $$"},
+	{name: "a trigger's token", refused: replay.RepliesDiffer, before: []string{"Query update keyed set n = 2 returning *"},
+		admin: `create table keyed (n int, token uuid); insert into keyed values (1); create function rekey() returns trigger language plpgsql as
+			$$ begin new.token := gen_random_uuid(); return new; end $$; create trigger rekey before update on keyed for each row execute function rekey()`},
+	{name: "the newest id", refused: replay.RepliesDiffer, before: []string{"Query insert into t (v) values ('a')", "Query select sum(id) from t"}},
+}
+
+func TestWhatIsMadeAnewDiffers(t *testing.T) { replayEach(t, differing) }
+
+// unforeseen are the traps whose outcome only a server can tell.
+var unforeseen = []string{"a trigger sends some rows elsewhere", "a trigger replaces the value", "its sequence was restarted", "no right to the column"}
+
+// The other tests have a failover meet these same transactions.
+func TestTheForecastAgreesWithAFailover(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		admin, console := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
+		is18 := has18(t, admin)
+		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps), func(c generating) bool {
+			return c.needs18 && !is18 || slices.Contains(unforeseen, c.name)
+		})
+		admin.Exec(t, "alter default privileges grant all on tables to public", "alter default privileges grant usage on sequences to public")
+		for slot, c := range cases {
+			admin.Exec(t, fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s", slot, valuesSchema, c.admin))
+		}
+		for slot, c := range cases {
+			console.Exec(t, "reset unreplayable app")
+			client := pgtest.Connect(t, r.slotDSN(t, 0))
+			for _, step := range slices.Concat([]string{fmt.Sprint("Query set search_path = slot", slot), "Query begin"}, c.before, c.after, []string{"Query commit"}) {
+				_, err := client.Do(step)
+				testkit.Must(t, err)
+			}
+			client.Close()
+			if listed := console.Exec(t, "show unreplayable app"); (listed != nil) != (c.refused != "") || listed != nil && !strings.HasPrefix(listed[0], "1 100 ") {
+				t.Errorf("%s: a failover gives %q, and the console has %q", c.name, c.refused, listed)
+			}
+		}
+		if listed := console.Exec(t, "show unreplayable postgres"); listed != nil {
+			t.Errorf("another database has %q", listed)
 		}
 	})
 }

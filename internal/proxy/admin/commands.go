@@ -45,6 +45,7 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 		action("PAUSE", "[database]", "Hold new transactions, and wait for those that are running", a.pause),
 		action("RESUME", "[database]", "Undo PAUSE", a.resume),
 		action("KILL", "database", "End the database's sessions", a.kill),
+		action("RESET UNREPLAYABLE", "[database]", "Count anew for SHOW UNREPLAYABLE", a.resetForecast),
 		action("RELOAD", "", "Read the configuration, the rules and the certificates again", func(context.Context, string) error {
 			return a.proxy.Reload()
 		}),
@@ -75,6 +76,13 @@ func (a *Admin) kill(ctx context.Context, database string) error {
 	}
 	_, err := a.proxy.OrderOld(ctx, oversight.Order{Kill: true, Database: database}) // first, since its sessions move here
 	return errors.Join(err, a.proxy.Inspect(ctx, func(r *relay.Relay) { r.Kill(database) }))
+}
+
+func (a *Admin) resetForecast(ctx context.Context, database string) error {
+	if err := a.checkDatabase(ctx, database); err != nil {
+		return err
+	}
+	return a.proxy.Inspect(ctx, func(r *relay.Relay) { r.ResetForecast(database) })
 }
 
 func (a *Admin) pause(ctx context.Context, database string) error {

@@ -125,12 +125,7 @@ var proxyMetrics = []metric[snapshot]{
 	single("server_connections_replaced_total", "Server connections opened or closed for what a server connection cannot forget.", func(s *snapshot) uint64 { return s.Counters.Replaced }),
 	single("internal_errors_total", "Sessions ended by a fault in the proxy.", func(s *snapshot) uint64 { return s.Counters.Panics }),
 	single("transactions_rescued_total", "Transactions that a replay carried to their end.", func(s *snapshot) uint64 { return s.Counters.Rescued }),
-	single("transactions_unreplayable_total", "Transactions that a replay could not, or probably would not, have carried over.", func(s *snapshot) (n uint64) {
-		for _, u := range s.Unreplayable {
-			n += u.Count
-		}
-		return n
-	}),
+	single("transactions_unreplayable_total", "Transactions that a replay could not, or probably would not, have carried over.", func(s *snapshot) uint64 { return s.EverUnreplayable }),
 	single("journal_overflows_total", "Transactions that outgrew the journal.", func(s *snapshot) uint64 { return s.Counters.JournalOverflows }),
 	{"commits_in_doubt_total", "verdict", "Commits whose connection broke before the answer.", func(s *snapshot, e emit) {
 		e(float64(s.Counters.DoubtCommitted), "committed")

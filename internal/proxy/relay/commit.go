@@ -343,7 +343,7 @@ func (s *Session) acknowledge() {
 		return
 	}
 	if s.serves == nil {
-		r.countOver(w)
+		s.countOver()
 	}
 	s.largeRead.Note(w.first, w.plan.Read(), w.passed)
 	if w.commit.Token != 0 || w.commit.ByItself() {

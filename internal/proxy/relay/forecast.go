@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
@@ -11,12 +12,33 @@ func (s *Session) listUnreplayable(cause replay.Cause) {
 	s.r.forecast.Count(&s.w.listing, s.class.Database, s.w.query, cause.Explain())
 }
 
-// noteShown is told of each statement that has returned rows.
+// noteShown is told of each statement that has returned data.
 func (s *Session) noteShown(stmts []effects.Statement) {
-	if w := s.w; w.HasBlock() && !w.listing.Listed() && s.valuesRun().Unkeepable(stmts) {
-		s.listUnreplayable(replay.ShowsGenerated)
+	if s.w.HasBlock() {
+		s.w.listing.Trail.Shown(stmts)
 	}
 }
+
+// rehearse has the transaction's replay planned, unless that of one like it has been.
+func (s *Session) rehearse() {
+	w, f := s.w, &s.r.forecast
+	outline := w.listing.Trail.Outline(&w.values)
+	if outline == 0 || w.listing.Listed() || w.history.Recovered() {
+		return
+	}
+	kind := forecast.Kind{Database: s.class.Database, Schema: s.class.db.Analyzer().Version(), Outline: outline}
+	r := f.Ended(kind, s.r.now, func() *generated.Rehearsal {
+		scope := s.scope(s.told.Lexing)
+		scope.Sight = s.sight()
+		return w.listing.Trail.Rehearsal(&w.values, scope)
+	})
+	if r != nil {
+		s.r.world.Compute(r.Run, func(bool) { f.Rehearsed(kind, r) })
+	}
+}
+
+// ResetForecast forgets the counts of a database, or with "" of all.
+func (r *Relay) ResetForecast(database string) { r.forecast.Reset(database) }
 
 // foreseeChanges comes at the end of a transaction.
 func (s *Session) foreseeChanges() {
@@ -25,4 +47,5 @@ func (s *Session) foreseeChanges() {
 		f.Overtaken(&w.resting, forecast.Client{Database: s.class.Database, PID: s.key.PID}, w.tenure.Tables()) {
 		f.Count(&w.listing, s.class.Database, first, replay.RowsChanged.Explain())
 	}
+	s.rehearse()
 }

@@ -24,8 +24,11 @@ func (r *Relay) Snapshot() oversight.Snapshot {
 		})
 	}
 	for key, n := range r.forecast.Counts() {
-		snap.Unreplayable = append(snap.Unreplayable, oversight.Unreplayable{Database: key.Database, Shape: key.Statement, Reason: key.Reason, Count: n})
+		snap.Unreplayable = append(snap.Unreplayable, oversight.Unreplayable{
+			Database: key.Database, Shape: key.Statement, Reason: key.Reason, Count: n, Of: r.forecast.All(key.Database),
+		})
 	}
+	snap.EverUnreplayable, snap.Rehearsing = r.forecast.Total(), r.forecast.Rehearsing()
 	return snap
 }
 
@@ -86,8 +89,12 @@ func (r *Relay) DescribeClients() []oversight.ClientInfo {
 }
 
 // countOver counts a transaction whose client has its result.
-func (r *Relay) countOver(w *work) {
+func (s *Session) countOver() {
+	r, w := s.r, s.w
 	read, b := w.plan.Read(), w.request.Backend
+	if w.executed {
+		r.forecast.CountAll(s.class.Database, 1+uint64(w.train.Joined()))
+	}
 	r.counters.CountEnding(oversight.Ending{
 		Joined: w.train.Joined(), Executed: w.executed, Read: read, OnReplica: w.replica,
 		InZone: w.executed && (w.replica || read) && b != nil && backendOf(b).inZone(), Rescued: w.history.Recovered() && w.history.Replays() > 0,

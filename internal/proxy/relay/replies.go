@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/relay/currval"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
@@ -44,7 +45,7 @@ func (s *Session) reply(e *expect, msg []byte) {
 	}
 	switch msg[0] {
 	case wire.DataRow:
-		w.sawRow = true
+		w.sawRow = w.sawRow || generated.HasData(msg)
 	case wire.CommandComplete:
 		if w.sawRow {
 			w.sawRow = false

@@ -222,6 +222,8 @@ type Query struct {
 
 	// Confirmed belongs to the caller: it has asked for what the text names and the catalog lacks.
 	Confirmed bool
+	// Steady does too: it makes no value anew, and turns no text into a time.
+	Steady bool
 
 	// Crowded says that it may owe effects that matter to objects which a session cannot find. See Analyzer.Along.
 	Crowded  bool

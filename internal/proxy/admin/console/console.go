@@ -69,9 +69,6 @@ func parse(commands []Command, text string) ([]statement, error) {
 
 func find(commands []Command, words []string) (statement, error) {
 	verb := strings.ToUpper(words[0])
-	if tag, ok := acknowledged[verb]; ok {
-		return statement{tag: tag}, nil
-	}
 	for _, c := range commands {
 		name := strings.Fields(c.Name)
 		if len(words) < len(name) || !slices.EqualFunc(name, words[:len(name)], strings.EqualFold) {
@@ -84,6 +81,9 @@ func find(commands []Command, words []string) (statement, error) {
 			return statement{Command: c, argument: unquote(rest[0]), tag: verb}, nil
 		}
 		return statement{}, Errorf(codeSyntax, "usage: %s", strings.TrimSpace(c.Name+" "+c.Argument))
+	}
+	if tag, ok := acknowledged[verb]; ok {
+		return statement{tag: tag}, nil
 	}
 	e := Errorf(codeSyntax, "unknown command: %.80s", strings.Join(words, " "))
 	e.Hint = "This is the admin console. SHOW HELP lists its commands."

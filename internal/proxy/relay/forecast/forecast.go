@@ -5,12 +5,16 @@ import (
 	"iter"
 	"maps"
 
+	"holdfast/internal/proxy/generated"
 	"holdfast/internal/shared/effects"
 )
 
 // Forecast is one proxy's. The zero value is ready.
 type Forecast struct {
 	barred map[Shape]uint64
+	ended  map[string]uint64 // all transactions, by database
+	total  uint64            // of the barred ones, whatever has been reset
+	rehearsals
 
 	// In a failover the log tells who has written to the tables that a write read. Here this proxy's own statements stand for that.
 	written map[watchedChange]*lastWrites
@@ -21,7 +25,10 @@ type Forecast struct {
 type Shape struct{ Database, Statement, Reason string }
 
 // Listing is a transaction's part.
-type Listing struct{ listed bool }
+type Listing struct {
+	listed bool
+	Trail  generated.Trail
+}
 
 // Listed reports whether it has been counted.
 func (l Listing) Listed() bool { return l.listed }
@@ -54,7 +61,6 @@ var eachChange = [...]effects.RowChanges{effects.NewKey, effects.FreedKey, effec
 
 // Count counts a transaction once, under the first reason. q may be nil.
 func (f *Forecast) Count(l *Listing, database string, q *effects.Query, reason string) {
-	const maxShapes = 1000
 	if l.listed {
 		return
 	}
@@ -62,13 +68,42 @@ func (f *Forecast) Count(l *Listing, database string, q *effects.Query, reason s
 	if l.listed = true; q != nil {
 		key.Statement = q.Shape
 	}
+	f.add(key, 1)
+}
+
+func (f *Forecast) add(key Shape, n uint64) {
+	const maxShapes = 1000
 	if f.barred == nil {
 		f.barred = map[Shape]uint64{}
 	}
 	if len(f.barred) >= maxShapes && f.barred[key] == 0 {
-		key.Database, key.Statement = "", "(others)"
+		key.Statement = "(others)"
 	}
-	f.barred[key]++
+	f.barred[key], f.total = f.barred[key]+n, f.total+n
+}
+
+// CountAll counts transactions of any kind.
+func (f *Forecast) CountAll(database string, n uint64) {
+	if f.ended == nil {
+		f.ended = map[string]uint64{}
+	}
+	f.ended[database] += n
+}
+
+// All returns that count, and Total that of the listed ones since the start.
+func (f *Forecast) All(database string) uint64 { return f.ended[database] }
+func (f *Forecast) Total() uint64              { return f.total }
+
+// Reset forgets the counts of a database, or with "" of all.
+func (f *Forecast) Reset(database string) {
+	among := func(name string) bool { return database == "" || name == database }
+	maps.DeleteFunc(f.barred, func(key Shape, _ uint64) bool { return among(key.Database) })
+	maps.DeleteFunc(f.ended, func(name string, _ uint64) bool { return among(name) })
+	for kind, v := range f.verdicts {
+		if among(kind.Database) {
+			v.waiting = 0
+		}
+	}
 }
 
 // Counts yields them all.

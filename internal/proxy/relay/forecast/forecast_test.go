@@ -14,7 +14,7 @@ func TestUnreplayableShapesPastTheLimitShareARow(t *testing.T) {
 		f.Count(new(Listing), "app", &effects.Query{Shape: strconv.Itoa(i)}, "why")
 	}
 	counts := maps.Collect(f.Counts())
-	if others := counts[Shape{"", "(others)", "why"}]; len(counts) != 1001 || others != 9000 {
+	if others := counts[Shape{"app", "(others)", "why"}]; len(counts) != 1001 || others != 9000 {
 		t.Errorf("%d rows, and %d others", len(counts), others)
 	}
 }

@@ -20,6 +20,9 @@ type Snapshot struct {
 	Pools        []PoolInfo
 	Backends     []BackendInfo
 	Unreplayable []Unreplayable
+
+	EverUnreplayable uint64 // their sum, with those that have been reset
+	Rehearsing       bool   // some that have ended may yet be added
 }
 
 // PoolInfo describes the sessions and backends of one user and database. After
@@ -45,7 +48,7 @@ type BackendInfo struct {
 // Unreplayable counts transactions that a statement kept from being replayed.
 type Unreplayable struct {
 	Database, Shape, Reason string
-	Count                   uint64
+	Count, Of               uint64 // Of counts all of the database's
 }
 
 // ClientInfo describes a session.

@@ -19,6 +19,7 @@ import (
 type Run struct {
 	tenure.Reader
 	Values    *generated.Values
+	Trail     *generated.Trail
 	Pos       int
 	Restarted bool // it may have restarted sequences
 	MayShow   bool // its client may be answered before it commits, and it has not failed
@@ -47,18 +48,20 @@ func (r Run) notes(stmts []effects.Statement) bool {
 	return false
 }
 
+// passes reports whether a rehearsal must know of a statement that is not noted.
+func (r Run) passes(q *effects.Query) bool { return r.MayShow && q != nil && !q.Steady }
+
 // NotePiece follows the next statements of a Query as they are sent, and returns the ticket of the first. textOf takes a statement's index.
 func (r Run) NotePiece(c *script.Script, stmts []effects.Statement, textOf func(int) []byte) (first generated.Ticket) {
 	if !r.notes(stmts) || c.Sets() != nil {
+		for i := 0; i < len(stmts) && c.Sets() == nil && r.passes(c.Query()); i++ {
+			r.Trail.Pass(r.Describe(c.Query(), &stmts[i], c.Next()+i, textOf(c.Next()+i), nil))
+		}
 		r.Values.Skip()
 		return 0
 	}
 	for i := range stmts {
-		var text []byte
-		if stmts[i].Flags&effects.ReadsSequence != 0 || r.Values.Watches() {
-			text = textOf(c.Next() + i)
-		}
-		if ticket := r.Values.Note(r.Describe(c.Query(), &stmts[i], c.Next()+i, text, nil)); i == 0 {
+		if ticket := r.Values.Note(r.Describe(c.Query(), &stmts[i], c.Next()+i, textOf(c.Next()+i), nil)); i == 0 {
 			first = ticket
 		} else if first+ticket != 0 && (first == 0 || int(ticket-first) != i) {
 			r.Values.Forget() // an earlier run has cut the Query elsewhere
@@ -70,6 +73,9 @@ func (r Run) NotePiece(c *script.Script, stmts []effects.Statement, textOf func(
 // NoteBound is NotePiece for a Bind.
 func (r Run) NoteBound(st *session.Statement, stmts []effects.Statement, bind []byte) generated.Ticket {
 	if len(stmts) != 1 || !r.notes(stmts) {
+		if len(stmts) == 1 && r.passes(st.Query) {
+			r.Trail.Pass(r.Describe(st.Query, &stmts[0], 0, BoundText(st), bind))
+		}
 		r.Values.Skip()
 		return 0
 	}
@@ -82,17 +88,6 @@ func BoundText(st *session.Statement) []byte {
 		return nil
 	}
 	return st.Written()
-}
-
-// Unkeepable reports whether rows of these statements may show a value that no replay keeps: one
-// that code makes, or of a statement whose text or objects it does not have.
-func (r Run) Unkeepable(stmts []effects.Statement) bool {
-	for i := range stmts {
-		if body := r.InContext(&stmts[i]).Body; body != nil && len(body[0].Sequences) > 0 || generated.Unkeepable(&stmts[i], r.Unknown(&stmts[i])) {
-			return true
-		}
-	}
-	return false
 }
 
 // Rewind comes before the journal's own.
