@@ -151,6 +151,9 @@ func (s *Session) mark() {
 	if w.mayDefer() && !w.sets.TriggersMaySet() && !late {
 		s.fireDeferred()
 	}
+	if !late {
+		s.nameCommit()
+	}
 	for _, excuse := range commit.Excuses(w.flags, w.exposures.Exposed()) {
 		s.run(excuse, exchange.Closing)
 	}
@@ -269,7 +272,7 @@ func (s *Session) stayInBlock() {
 // finish ends an attempt whose backend is idle again.
 func (s *Session) finish() {
 	w, b := s.w, s.backend
-	if !w.replica {
+	if s.r.signOffs.Over(&w.named, s.r.now); !w.replica {
 		over := commit.Finished{Executed: w.executed, Read: w.plan.Read(), Opaque: w.flags&effects.Opaque != 0, Silent: w.out.Len() == 0, Queued: w.queued, Running: s.r.now - w.sentAt}
 		if over.Count(&s.r.traffic, &w.commit, s.leavesNothing) {
 			s.r.counters.AsyncCommits++

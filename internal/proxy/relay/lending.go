@@ -25,6 +25,7 @@ type lending struct {
 	census  *control.Census // for the next statement
 	targets *signals.Targets
 	signed  listen.Signature // see signNotifications
+	named   listen.Naming    // see nameCommit
 	alters  altersystem.Change
 }
 

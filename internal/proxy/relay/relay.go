@@ -42,6 +42,7 @@ import (
 	"holdfast/internal/proxy/relay/fence"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
+	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/login"
 	"holdfast/internal/proxy/relay/memory"
 	"holdfast/internal/proxy/relay/oversight"
@@ -144,6 +145,7 @@ type Relay struct {
 	numbering pids.Numbering
 	signals   signals.Queue[*Session]
 	hubs      map[hubKey]*hub
+	signOffs  listen.Pace
 	reported  reported.Shared
 	own       exchange.Statements
 	texts     bounded.Texts // names and values of settings

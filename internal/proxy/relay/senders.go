@@ -31,6 +31,13 @@ func (s *Session) endNotifications() {
 	s.w.signed.SignOff((*sender)(s), s.w.holdings.SignOff(s.class.db.Name(), &s.r.cfg.AuthorKey))
 }
 
+// nameCommit comes when nothing more can notify. It tells the hubs of a commit whose stored code may have.
+func (s *Session) nameCommit() {
+	if w := s.w; w.holdings.CodeMayNotify() && !w.signed.Begun() && w.flags&effects.Acquires == 0 && s.r.signOffs.Name(&w.named, s.r.now) { // a held cursor runs in the commit
+		w.signed.SignOff((*sender)(s), nil)
+	}
+}
+
 // copyNotification follows the first execution of a statement that notifies.
 func (s *Session) copyNotification(st *effects.Statement, text, bind []byte, types []uint32, lexing effects.Lexing) {
 	s.w.holdings.Copies.Add(st, text, bind, types, lexing, listen.Notifier{PID: s.key.PID, UTF8: s.told.Lexing.Encoding == "UTF8" && s.reported() == s.told})

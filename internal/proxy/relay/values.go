@@ -37,7 +37,7 @@ func (db *database) orDefaultPath(path string) string {
 func (s *Session) valuesRun() samevalues.Run {
 	w := s.w
 	return samevalues.Run{
-		Reader: (*statementReader)(s), Values: &w.values, Trail: &w.listing.Trail, Pos: w.Pos(), Restarted: w.tenure.MayHaveRestarted(),
+		Reader: (*statementReader)(s), Values: &w.values, Trail: &w.listing.Trail, InBlock: w.HasBlock(), Pos: w.Pos(), Restarted: w.tenure.MayHaveRestarted(),
 		MayShow: (w.HasBlock() || !w.plan.Read() && !w.plan.LoneWrite()) && w.Status() != wire.Failed,
 	}
 }

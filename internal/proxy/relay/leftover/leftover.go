@@ -20,13 +20,14 @@ type Account struct {
 	read  bool // by the epilogue
 	found session.Holdings
 
-	statements int               // that have been sent
-	asksMore   bool              // one of them may ask for a holding other than an advisory lock
-	redefines  bool              // or is DDL, other than of temporary functions
-	hidesLocks bool              // or may take or free one of the session's unseen
-	xactLocks  bool              // or asks for an advisory lock of the transaction's
-	unsure     control.Assurance // what its commit cannot give
-	Copies     listen.Copies
+	statements   int               // that have been sent
+	asksMore     bool              // one of them may ask for a holding other than an advisory lock
+	redefines    bool              // or is DDL, other than of temporary functions
+	hidesLocks   bool              // or may take or free one of the session's unseen
+	xactLocks    bool              // or asks for an advisory lock of the transaction's
+	codeNotifies bool              // or runs stored code that may notify
+	unsure       control.Assurance // what its commit cannot give
+	Copies       listen.Copies
 }
 
 // Escapes comes before Sent. unseen says that a statement may do more than its analysis shows, which does not count
@@ -48,7 +49,7 @@ func (l *Account) Sent(st *effects.Statement, unseen bool) {
 		l.xactLocks, l.unsure = true, l.unsure|control.NoUnloggedLock
 	}
 	if l.Copies.Note(st); st.Hidden&effects.Notifies != 0 {
-		l.unsure |= control.NoNotification
+		l.codeNotifies, l.unsure = true, l.unsure|control.NoNotification
 	}
 	if unseen || st.Flags&(effects.Opaque|effects.Outside) != 0 {
 		l.unsure = control.FullAssurance
@@ -80,6 +81,9 @@ func (l *Account) TookUnloggedLock() { l.unsure |= control.NoUnloggedLock }
 
 // MayNotifyUnseen reports whether the transaction may have notifications that its text does not show.
 func (l *Account) MayNotifyUnseen() bool { return l.unsure&control.NoNotification != 0 }
+
+// CodeMayNotify reports whether that is for stored code which is known to do so.
+func (l *Account) CodeMayNotify() bool { return l.codeNotifies }
 
 // SignOff ends its notifications. It returns the record of their copies, if those are all of them.
 func (l *Account) SignOff(database string, key *control.AuthorKey) (record []byte) {

@@ -22,6 +22,7 @@ type Run struct {
 	Trail     *generated.Trail
 	Pos       int
 	Restarted bool // it may have restarted sequences
+	InBlock   bool
 	MayShow   bool // its client may be answered before it commits, and it has not failed
 }
 
@@ -49,7 +50,7 @@ func (r Run) notes(stmts []effects.Statement) bool {
 }
 
 // passes reports whether a rehearsal must know of a statement that is not noted.
-func (r Run) passes(q *effects.Query) bool { return r.MayShow && q != nil && !q.Steady }
+func (r Run) passes(q *effects.Query) bool { return r.InBlock && r.MayShow && q != nil && !q.Steady }
 
 // NotePiece follows the next statements of a Query as they are sent, and returns the ticket of the first. textOf takes a statement's index.
 func (r Run) NotePiece(c *script.Script, stmts []effects.Statement, textOf func(int) []byte) (first generated.Ticket) {
