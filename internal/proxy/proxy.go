@@ -46,6 +46,7 @@ type Proxy struct {
 	http       net.Listener // nil if proxy.http is empty
 	current    atomic.Pointer[settings]
 	reloading  sync.Mutex
+	computing  sync.Mutex // see world.ComputeLater
 	started    time.Time
 
 	sessions atomic.Int64 // in the relay, as of the last turn

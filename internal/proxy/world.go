@@ -106,6 +106,14 @@ func (w world) Compute(work func(), done func(finished bool)) {
 	}()
 }
 
+func (w world) ComputeLater(work, done func()) {
+	w.Compute(func() {
+		w.computing.Lock()
+		defer w.computing.Unlock()
+		work()
+	}, func(bool) { done() })
+}
+
 func (w world) Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error)) {
 	w.call(within, func(ctx context.Context) func() {
 		verdict, err := w.agents.Resolve(ctx, d)

@@ -33,7 +33,7 @@ func (s *Session) rehearse() {
 		return w.listing.Trail.Rehearsal(&w.values, scope)
 	})
 	if r != nil {
-		s.r.world.Compute(r.Run, func(bool) { f.Rehearsed(kind, r) })
+		s.r.world.ComputeLater(r.Run, func() { f.Rehearsed(kind, r) })
 	}
 }
 

@@ -94,6 +94,8 @@ type World interface {
 	Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing, done func(*effects.Query))
 	// Compute runs work on another thread. It has not finished if it has panicked.
 	Compute(work func(), done func(finished bool))
+	// ComputeLater is Compute for work that no client waits for. It runs one at a time.
+	ComputeLater(work func(), done func())
 	Resolve(d control.Doubt, within time.Duration, done func(control.Verdict, error))
 	Cancel(b control.Backend, done func(error))
 	// Expose calls granted once the whole fleet holds the primary's replies, unless end has

@@ -160,6 +160,8 @@ func (w *simulation) Analyze(a *effects.Analyzer, text []byte, lexing effects.Le
 	w.later(func() { done(a.Analyze(text, lexing)) })
 }
 
+func (w *simulation) ComputeLater(work, done func()) { work(); done() }
+
 func (w *simulation) Compute(work func(), done func(bool)) {
 	w.later(func() { work(); done(true) })
 }

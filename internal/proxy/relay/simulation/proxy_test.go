@@ -220,6 +220,8 @@ func (p *proxy) Analyze(a *effects.Analyzer, text []byte, lexing effects.Lexing,
 	p.later(func() { done(a.Analyze(text, lexing)) })
 }
 
+func (p *proxy) ComputeLater(work, done func()) { work(); done() }
+
 func (p *proxy) Compute(work func(), done func(bool)) {
 	p.later(func() { work(); done(true) })
 }
