@@ -194,6 +194,9 @@ var fromTables = []generating{
 	{name: "unless it exists", stored: "Query select id, at from doc", before: []string{
 		"Parse - insert into doc (v, u) select $1, $2 where not exists (select 1 from t where v = $1) returning id, at | Describe S - | Sync",
 		"Bind - - a NULL | Execute - | Sync"}},
+	{name: "a queue's job", admin: "insert into t values (-1, 'q')", stored: "Query select u from doc", holds: "select v = u::text from doc", before: []string{
+		"Run insert into doc (u, v, at) select u, j.u::text, due from (select coalesce($1::uuid, gen_random_uuid()) as u, $2::int as queue, now() + '1s' as due) j " +
+			"join t on j.queue = t.id on conflict do nothing returning u <- NULL -1 | Sync"}},
 	{name: "from a table", admin: "insert into stamp values ('a'), ('b')", before: []string{"Query insert into t (v) select v from stamp order by v returning id"}, stored: allOfT},
 }
 

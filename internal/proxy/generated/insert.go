@@ -1,6 +1,7 @@
 package generated
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -128,12 +129,37 @@ func (in *insertion) sources(i int) (sources []*source) {
 		case q == nil:
 			sources = append(sources, in.sourceOf(row[i]))
 		case i < len(plainTargets(q)) && q.DistinctClause == nil && q.GroupClause == nil && !sortsBy(q, i):
-			sources = append(sources, in.sourceOf(plainTargets(q)[i]))
+			sources = append(sources, cmp.Or(in.sourceOf(plainTargets(q)[i]), in.sourceInFrom(plainTargets(q)[i])))
 		default:
 			sources = append(sources, nil)
 		}
 	}
 	return sources
+}
+
+// sourceInFrom is sourceOf for a column of a query in FROM that has just one row, if that is a random UUID.
+func (in *insertion) sourceInFrom(column *pg.Node) *source {
+	fields := column.GetColumnRef().GetFields()
+	for from := slices.Clone(in.query.FromClause); len(from) > 0 && fields != nil; from = from[1:] {
+		if join := from[0].GetJoinExpr(); join != nil {
+			if join.IsNatural || join.UsingClause != nil || join.Alias != nil {
+				return nil
+			}
+			from = append(from, join.Larg, join.Rarg)
+		}
+		item := from[0].GetRangeSubselect()
+		inner, of := item.GetSubquery().GetSelectStmt(), lastName(fields[:len(fields)-1])
+		if inner == nil || item.Lateral || item.Alias.GetColnames() != nil || inner.FromClause != nil || of != "" && of != item.Alias.GetAliasname() {
+			continue
+		}
+		for _, target := range inner.TargetList {
+			if s := in.sourceOf(target.GetResTarget().Val); s != nil && s.sequences == nil && !s.uuid7 && target.GetResTarget().Name == lastName(fields) {
+				s.inFrom = true
+				return s
+			}
+		}
+	}
+	return nil
 }
 
 // sortsBy reports whether a query's order may depend on one of its columns that is a call.
@@ -164,7 +190,7 @@ func (in *insertion) keepColumn(i int) {
 			in.unshown = append(in.unshown, i)
 			return
 		}
-	case in.query == nil && len(values) != len(sources), // then nothing tells which row has had which
+	case (in.query == nil || s.inFrom) && len(values) != len(sources), // then nothing tells which row has had which
 		loose && len(values) > 1 && (doubtful || slices.Contains(sources, nil) || !in.sort(s, values)), // or that
 		!in.showsItsSource(i):
 		in.showsUnkept = true
@@ -237,6 +263,10 @@ func (in *insertion) showsItsSource(i int) bool {
 }
 
 func (in *insertion) fill(i int, sources []*source, texts []string) {
+	if s := sources[0]; s != nil && s.inFrom { // where its other uses get it too
+		in.replace(s.call, cast(literal(texts[0]), s.typeName()))
+		return
+	}
 	in.fills = true
 	if s := sources[0]; in.query != nil {
 		kept := inTurn(texts, s.typeName())

@@ -17,6 +17,7 @@ type source struct {
 	call        *pg.Node // nil for a default
 	sequences   []uint32 // it draws on one of these; with none it makes a UUID
 	conditional bool     // it comes last in a COALESCE, so the column may have another value
+	inFrom      bool     // it is in a query of one row, from which an INSERT selects
 	uuid7       bool     // its UUIDs have the time in them, and ascend
 }
 

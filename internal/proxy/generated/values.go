@@ -36,11 +36,6 @@ func Matters(st *effects.Statement) bool {
 	return generates(st) || st.Flags&(effects.ReadsSequence|effects.TransactionTime|effects.CopyIn) != 0
 }
 
-// Unkeepable reports whether the rows of a statement are likely to show a sequence value that no replay can keep.
-func Unkeepable(st *effects.Statement, unseen bool) bool {
-	return len(st.Sequences) > 0 && (unseen || !st.Keepable)
-}
-
 func generates(st *effects.Statement) bool { return len(st.Sequences) > 0 || st.MakesUUID }
 
 // Ticket stands for a statement whose replies are wanted. Those of neighbours are consecutive, and zero is for none.

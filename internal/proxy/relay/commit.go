@@ -272,7 +272,7 @@ func (s *Session) stayInBlock() {
 // finish ends an attempt whose backend is idle again.
 func (s *Session) finish() {
 	w, b := s.w, s.backend
-	if s.r.signOffs.Over(&w.named, s.r.now); !w.replica {
+	if s.r.signOffs.Over(&w.named, s.r.now, w.commit.Async); !w.replica {
 		over := commit.Finished{Executed: w.executed, Read: w.plan.Read(), Opaque: w.flags&effects.Opaque != 0, Silent: w.out.Len() == 0, Queued: w.queued, Running: s.r.now - w.sentAt}
 		if over.Count(&s.r.traffic, &w.commit, s.leavesNothing) {
 			s.r.counters.AsyncCommits++

@@ -26,7 +26,7 @@ func (b *Backend) notified(msg []byte) {
 }
 
 // releaseNotifications passes on those that are safe by now. Those of a backend
-// that is lost go with it, and its listeners are told that they may have missed some.
+// that is lost go with it, unless its hub has taken them for its gap.
 func (r *Relay) releaseNotifications() {
 	notifying := r.notifying
 	r.notifying = nil

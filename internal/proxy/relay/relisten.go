@@ -15,7 +15,10 @@ func (h *hub) noteGap(b *Backend) {
 	if h.session.pin == 0 && !h.InGap() || h.key.db.Analyzer().Builtin() {
 		return
 	}
-	h.Lose(listen.Loss{Backend: b.id, Life: &b.life, ExposedAt: r.frontier.ExposedAt, Key: r.cfg.AuthorKey, Due: r.now + r.holdLimit(), Greeted: h.session.greeted})
+	h.Lose(listen.Loss{
+		Backend: b.id, Life: &b.life, Held: b.notifications.Messages(), ExposedAt: r.frontier.ExposedAt,
+		Key: r.cfg.AuthorKey, Due: r.now + r.holdLimit(), Greeted: h.session.greeted,
+	})
 }
 
 // open gives the hub a session.

@@ -11,7 +11,6 @@ import (
 	"holdfast/internal/proxy/relay/samevalues"
 	"holdfast/internal/proxy/relay/sight"
 	"holdfast/internal/proxy/relay/tenure"
-	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -81,8 +80,8 @@ func (s *Session) planValues(st generated.Statement, lexing effects.Lexing) (*ge
 		scope.Sight = s.sight()
 	}
 	plan := w.values.Plan(st, scope)
-	if plan.Made() && plan.Rewritten() != nil && st.Effects.ShowsText {
-		s.fail(failure.NotReplayed(replay.ShowsGenerated)) // its code would store the text that keeps the value
+	if cause := plan.Refusal(); cause != "" {
+		s.fail(failure.NotReplayed(cause))
 		return nil, false
 	} else if plan.Made() {
 		return plan, true

@@ -25,6 +25,8 @@ type Claim struct {
 	Listens bool `json:",omitempty"`
 	// Heard is the xid of the last transaction whose notifications it is known to have had, or zero.
 	Heard uint32 `json:",omitempty"`
+	// Held is the xids of later ones whose notifications have all come, and were waiting for the quorum.
+	Held []uint32 `json:",omitempty"`
 	// TakesCopies says that it has had all or none of each transaction's, and so can be given the rest.
 	TakesCopies bool `json:",omitempty"`
 	// Key proves the seals of those copies.
@@ -113,7 +115,7 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 		case e.Kind == ForkEvent:
 			forked = true
 		case e.End <= c.UpTo && !forked, c.Until != 0 && e.End > c.Until, e.Database != "" && e.Database != b.Database:
-		case c.Listens && e.Kind == CommitEvent && e.XID == c.Heard && !forked: // notifications arrive in the order of their commits
+		case c.Listens && e.Kind == CommitEvent && (e.XID == c.Heard || slices.Contains(c.Held, e.XID)) && !forked: // notifications arrive in the order of their commits
 			refusal, missed = "", nil
 		case c.Listens && e.Kind == CommitEvent && e.Assurance&NoNotification == 0:
 			refusal, missed = cmp.Or(refusal, c.lacksCopies(e, forked)), append(missed, e.Notifications...)
@@ -128,6 +130,20 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 		refusal = "its position is beyond the promotion"
 	}
 	return refusal, missed
+}
+
+// LastHeld is as in a Verdict, for a claim that stands.
+func (c *Claim) LastHeld(events []Event) (xid uint32) {
+	for _, e := range events {
+		switch {
+		case e.End <= c.Since.LSN:
+		case e.Kind == ForkEvent: // the next server may use an xid again
+			return xid
+		case e.Kind == CommitEvent && slices.Contains(c.Held, e.XID):
+			xid = e.XID
+		}
+	}
+	return xid
 }
 
 // lacksCopies says why a hub cannot be given the notifications of a commit, if it cannot.

@@ -169,6 +169,8 @@ type Verdict struct {
 	Refusal string `json:",omitempty"` // says why not, for the log
 	// Missed is the NotificationResponses that a hub must pass on first, in hex.
 	Missed string `json:",omitempty"`
+	// LastHeld is the latest of the Claim's Held that has survived, or zero. The notifications up to there come before those.
+	LastHeld uint32 `json:",omitempty"`
 }
 
 // Usage is what a proxy reports to the keeper of the connection budget.

@@ -2,6 +2,7 @@ package listen
 
 import (
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"holdfast/internal/proxy/relay/lifesigns"
@@ -13,7 +14,8 @@ import (
 )
 
 // A hub whose primary has gone listens again on the next. Its listeners go on if the WAL then shows
-// no commit that may have notified, from the last that it has heard of, other than with copies. Otherwise their sessions end.
+// no commit that may have notified, from the last that it has heard of, other than with copies
+// or ahead of a sign-off that the hub was holding. Otherwise their sessions end.
 
 // gap is the time from the loss of a hub's backend until that is known.
 type gap struct {
@@ -25,12 +27,16 @@ type gap struct {
 	listening route.Ticket // whose answer ends the gap in the WAL; zero once the agent has been asked
 	failed    bool
 	queue     []byte // notifications from the new backend
+
+	held     []byte         // from the old one, as listeners are to get them
+	heldUpTo map[uint32]int // how much of that each commit ends
 }
 
 // Loss is the end of a hub's backend.
 type Loss struct {
 	Backend   control.Backend
 	Life      *lifesigns.Signs
+	Held      []byte              // the notifications that were waiting for the proof of their commits
 	ExposedAt control.LSN         // as in route.Frontier
 	Key       control.AuthorKey   // that seals copies
 	Due       time.Duration       // for the gap to be closed
@@ -40,8 +46,15 @@ type Loss struct {
 // Lose begins a gap. If the hub had yet to make up for the last loss, that gap goes on.
 func (h *Hub[S, W]) Lose(l Loss) {
 	if h.gap == nil {
-		doubt := l.Life.Doubt(l.Backend, l.ExposedAt, control.Claim{Listens: true, Heard: h.heard, TakesCopies: !h.midway, Key: &l.Key})
-		h.gap = &gap{doubt: doubt, due: l.Due, greeted: l.Greeted}
+		g := &gap{due: l.Due, greeted: l.Greeted, heldUpTo: map[uint32]int{}}
+		claim := control.Claim{Listens: true, Heard: h.heard, TakesCopies: !h.midway, Key: &l.Key}
+		for msg := range wire.Messages(l.Held) {
+			g.held = append(g.held, h.sender.named(msg)...)
+			if xid := signedOff(msg); xid != 0 {
+				claim.Held, g.heldUpTo[xid] = append(claim.Held, xid), len(g.held)
+			}
+		}
+		h.gap, g.doubt = g, l.Life.Doubt(l.Backend, l.ExposedAt, claim)
 	}
 	h.gap.reopen, h.gap.failed = true, h.gap.failed || len(h.gap.queue) > 0
 	h.sender, h.heard = sender{}, 0
@@ -118,7 +131,7 @@ func (h *Hub[S, W]) Judge(v control.Verdict, err error) (queue []byte, closed bo
 		return nil, false
 	}
 	h.gap = nil
-	return append(missed, g.queue...), true
+	return slices.Concat(g.held[:g.heldUpTo[v.LastHeld]], missed, g.queue), true
 }
 
 // mayPass reports whether copies of notifications, which are in UTF-8, suit the hub's listeners.

@@ -53,5 +53,13 @@ func (h *Held) PassOne(f *route.Frontier, pass func(msg []byte)) bool {
 	return proven
 }
 
+// Messages returns those that wait.
+func (h *Held) Messages() (all []byte) {
+	for i := range h.queue.Len() {
+		all = append(all, h.queue.At(i).msg...)
+	}
+	return all
+}
+
 // Drop is for a backend that has lost its session.
 func (h *Held) Drop() { h.queue = ring.Queue[held]{} }

@@ -27,9 +27,9 @@ func (p *Pace) Name(n *Naming, now time.Duration) bool {
 	return true
 }
 
-// Over follows the answer to any commit.
-func (p *Pace) Over(n *Naming, now time.Duration) {
-	if n.sentAt != 0 {
+// Over follows the answer to any commit. One that is async has not waited under the lock.
+func (p *Pace) Over(n *Naming, now time.Duration, async bool) {
+	if n.sentAt != 0 && !async {
 		p.paidTo, n.sentAt = max(p.paidTo, now)+lockShare*min(now-n.sentAt, mostAhead), 0
 	}
 }

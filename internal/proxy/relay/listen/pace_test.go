@@ -20,7 +20,7 @@ func TestSignOffsKeepTheLockForAQuarterOfTheTimeAtMost(t *testing.T) {
 			} else {
 				skipped++
 			}
-			p.Over(&n, now+c.takes)
+			p.Over(&n, now+c.takes, false)
 		}
 		if locked > length/4 || locked < length/20 || skipped > 0 && c.every >= 10*c.takes {
 			t.Errorf("a commit of %v every %v: the lock is kept for %v, and %d have no sign-off", c.takes, c.every, locked, skipped)

@@ -55,7 +55,7 @@ func (j Judge) SettleClaim(ctx context.Context, d control.Doubt, e ClaimEvidence
 		}
 		refusal, missed := c.Judge(d.Backend, from, events)
 		if v.Granted, v.Refusal = refusal == "", refusal; v.Granted {
-			v.Missed = hex.EncodeToString(missed)
+			v.Missed, v.LastHeld = hex.EncodeToString(missed), c.LastHeld(events)
 		}
 		if v.Granted || reach == longestClaim || from == 0 || from+claimMargin <= c.Since.LSN {
 			return v, nil
