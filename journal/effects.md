@@ -118,4 +118,4 @@ arguments was exponential on pg_partman (24 s for all its functions and PostGIS'
 
 - Overloads are not told apart, which needs types. With the topology or raster extension, 53 PostGIS names are not reads.
 - pg_partman's maintenance functions pin, because one of them runs a statement that is wholly computed.
-- The grammar is PostgreSQL 17's. What 18 added is rewritten to older syntax by a short table; newer syntax will need more.
+- The grammar is PostgreSQL 17's. What 18 added is rewritten to older syntax by a short table, taken from the difference of the two `gram.y`; newer syntax will need more. The table's patterns first ran over the whole text, and took columns named `period` or `enforced` for keywords, which pinned their sessions. Each now applies only where the parser has stopped, at the price of one more parse for each use.

@@ -18,7 +18,7 @@ func (b *bench) forecasts(ctx context.Context, sites []*site) (map[*site]string,
 	const sample, patience = 100, 10 * time.Second
 	shares := map[*site]string{}
 	for _, s := range sites {
-		before, err := b.unreplayable(ctx)
+		before, err := b.unreplayable(ctx, s.name)
 		if err != nil {
 			return nil, err
 		}
@@ -28,12 +28,12 @@ func (b *bench) forecasts(ctx context.Context, sites []*site) (map[*site]string,
 			wait.Sleep(ctx, 20*time.Millisecond)
 		}
 		stop()
-		// Its background work, such as jobs, is not to be put down to the next program.
+		// Its background work, such as jobs, belongs to the sample.
 		for last := 0; last != s.recorder.writingBlocks() && time.Since(began) < 2*patience; wait.Sleep(ctx, 250*time.Millisecond) {
 			last = s.recorder.writingBlocks()
 		}
 		blocks := s.recorder.writingBlocks() - earlier
-		after, err := b.unreplayable(ctx)
+		after, err := b.unreplayable(ctx, s.name)
 		if err != nil {
 			return nil, err
 		}
@@ -51,8 +51,8 @@ func (b *bench) forecasts(ctx context.Context, sites []*site) (map[*site]string,
 	return shares, nil
 }
 
-// unreplayable adds up the proxies' SHOW UNREPLAYABLE, by reason and statement.
-func (b *bench) unreplayable(ctx context.Context) (map[string]int, error) {
+// unreplayable adds up the proxies' SHOW UNREPLAYABLE for a database, by reason and statement.
+func (b *bench) unreplayable(ctx context.Context, database string) (map[string]int, error) {
 	counts := map[string]int{}
 	for _, console := range b.cluster.proxies() {
 		console.Path = "holdfast"
@@ -74,7 +74,9 @@ func (b *bench) unreplayable(ctx context.Context) (map[string]int, error) {
 			if err != nil {
 				return nil, err
 			}
-			counts[" "+row["reason"]+": "+row["statement"]] += n
+			if row["database"] == database {
+				counts[" "+row["reason"]+": "+row["statement"]] += n
+			}
 		}
 	}
 	return counts, nil
