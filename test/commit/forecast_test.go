@@ -76,14 +76,16 @@ func TestTheForecastAgreesWithAFailover(t *testing.T) {
 		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps), func(c generating) bool {
 			return c.needs18 && !is18 || slices.Contains(unforeseen, c.name)
 		})
-		admin.Exec(t, "alter default privileges grant all on tables to public", "alter default privileges grant usage on sequences to public")
+		schemas := "alter default privileges grant all on tables to public; alter default privileges grant usage on sequences to public;"
 		for slot, c := range cases {
-			admin.Exec(t, fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s", slot, valuesSchema, c.admin))
+			schemas += fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s;", slot, valuesSchema, c.admin)
 		}
+		admin.Exec(t, schemas)
 		for slot, c := range cases {
-			console.Exec(t, "reset unreplayable app")
 			client := pgtest.Connect(t, r.slotDSN(t, 0))
-			for _, step := range slices.Concat([]string{fmt.Sprint("Query set search_path = slot", slot), "Query begin"}, c.before, c.after, []string{"Query commit"}) {
+			client.Exec(t, fmt.Sprint("set search_path = slot", slot))
+			console.Exec(t, "reset unreplayable app")
+			for _, step := range slices.Concat([]string{"Query begin"}, c.before, c.after, []string{"Query commit"}) {
 				_, err := client.Do(step)
 				testkit.Must(t, err)
 			}

@@ -24,8 +24,8 @@ import (
 type lending struct {
 	census  *control.Census // for the next statement
 	targets *signals.Targets
-	signed  listen.Signature // see signNotifications
-	named   listen.Naming    // see nameCommit
+	signed  listen.Signature   // see signNotifications
+	named   listen.SignOffTime // see nameCommit
 	alters  altersystem.Change
 }
 

@@ -68,7 +68,7 @@ func (s Scope) TriggersAnew(schema, name string, inserts bool) (columns []string
 func (s Scope) reachesAnew(from ...nodeID) (does bool) {
 	w := walker{analysis: newAnalysis(s.catalog)}
 	w.follow(from, func(n *node, f *facts) {
-		does = does || len(f.Sequences) > 0 || callsAnew.MatchString(n.code.PLpgSQL) || callsAnew.MatchString(n.code.SQL)
+		does = does || len(f.Sequences) > 0 || callsAnew.MatchString(n.PLpgSQL) || callsAnew.MatchString(n.SQL)
 	})
 	return does || w.reached.wallClock || w.reached.fresh&DisguisesFresh != 0
 }

@@ -15,11 +15,11 @@ const (
 	mostAhead  = 100 * time.Millisecond
 )
 
-// Naming is the sign-off of a transaction that is not signed.
-type Naming struct{ sentAt time.Duration }
+// SignOffTime is when a transaction that is not signed has been given a sign-off, or zero.
+type SignOffTime struct{ sentAt time.Duration }
 
 // Name reports whether the transaction that is about to commit is to have one.
-func (p *Pace) Name(n *Naming, now time.Duration) bool {
+func (p *Pace) Name(n *SignOffTime, now time.Duration) bool {
 	if p.paidTo > now+mostAhead {
 		return false
 	}
@@ -28,7 +28,7 @@ func (p *Pace) Name(n *Naming, now time.Duration) bool {
 }
 
 // Over follows the answer to any commit. One that is async has not waited under the lock.
-func (p *Pace) Over(n *Naming, now time.Duration, async bool) {
+func (p *Pace) Over(n *SignOffTime, now time.Duration, async bool) {
 	if n.sentAt != 0 && !async {
 		p.paidTo, n.sentAt = max(p.paidTo, now)+lockShare*min(now-n.sentAt, mostAhead), 0
 	}

@@ -14,7 +14,7 @@ func TestSignOffsKeepTheLockForAQuarterOfTheTimeAtMost(t *testing.T) {
 		var locked time.Duration
 		skipped := 0
 		for now := c.every; now < length; now += c.every {
-			var n Naming
+			var n SignOffTime
 			if p.Name(&n, now) {
 				locked += c.takes
 			} else {
