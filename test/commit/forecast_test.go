@@ -90,12 +90,15 @@ func TestTheForecastAgreesWithAFailover(t *testing.T) {
 				testkit.Must(t, err)
 			}
 			client.Close()
-			if listed := console.Exec(t, "show unreplayable app"); (listed != nil) != (c.refused != "") || listed != nil && !strings.HasPrefix(listed[0], "1 100 ") {
+			if listed := console.Exec(t, "show unreplayable"); (listed != nil) != (c.refused != "") || listed != nil && !strings.HasPrefix(listed[0], "1 100 ") {
 				t.Errorf("%s: a failover gives %q, and the console has %q", c.name, c.refused, listed)
 			}
 		}
-		if listed := console.Exec(t, "show unreplayable postgres"); listed != nil {
-			t.Errorf("another database has %q", listed)
+		pgtest.Exec(t, strings.Replace(r.DSN(0), "/app", "/postgres", 1), "begin", "select random()", "commit")
+		admin.Exec(t, "select 1")
+		console.Exec(t, "reset unreplayable app")
+		if listed := console.Exec(t, "show unreplayable"); len(listed) != 1 || !strings.HasPrefix(listed[0], "1 100 ") || !strings.HasSuffix(listed[0], " postgres") {
+			t.Errorf("with one block in another database, the console has %q", listed)
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (a *Admin) views() []console.Command {
 		}),
 		console.View("SHOW SERVERS", "Server connections", ofProxy(a, servers)),
 		console.View("SHOW STATS", "Totals since this proxy started", ofProxy(a, stats)),
-		console.ViewOf("SHOW UNREPLAYABLE", "[database]", "Statements that a failover could not carry over, and why", a.unreplayable),
+		console.View("SHOW UNREPLAYABLE", "Statements that a failover could not carry over, and why", a.unreplayable),
 		console.View("SHOW CLUSTER", "The database nodes", ofCluster(a, nodes)),
 		console.View("SHOW PROXIES", "The fleet, and each proxy's share of the connection budget",
 			ofCluster(a, func(s *control.Status) []control.ProxyStatus { return s.Proxies })),
@@ -217,19 +217,18 @@ func stats(s *oversight.Snapshot) (rows []statRow) {
 	return rows
 }
 
-func (a *Admin) unreplayable(ctx context.Context, database string) ([]unreplayableRow, error) {
+func (a *Admin) unreplayable(ctx context.Context) ([]unreplayableRow, error) {
 	s, err := a.snapshot(ctx)
 	for began := time.Now(); err == nil && s.Rehearsing && time.Since(began) < answerLimit; s, err = a.snapshot(ctx) {
 		time.Sleep(5 * time.Millisecond)
 	}
-	s.Unreplayable = slices.DeleteFunc(s.Unreplayable, func(u oversight.Unreplayable) bool { return database != "" && u.Database != database })
 	slices.SortFunc(s.Unreplayable, func(a, b oversight.Unreplayable) int {
 		return cmp.Or(cmp.Compare(b.Count, a.Count), strings.Compare(a.Shape, b.Shape))
 	})
 	return mapped(s.Unreplayable, func(u oversight.Unreplayable) unreplayableRow {
 		hundredths := 10_000 * u.Count / max(u.Of, u.Count)
 		return unreplayableRow{u.Count, float64(hundredths) / 100, u.Reason, u.Shape, u.Database}
-	}), cmp.Or(err, a.checkDatabase(ctx, database))
+	}), err
 }
 
 func nodes(s *control.Status) []nodeRow {

@@ -12,12 +12,7 @@ import (
 // View makes a command that shows what fetch returns. The columns are the
 // fields of T, under their JSON names. A time.Duration is shown in seconds.
 func View[T any](name, help string, fetch func(context.Context) ([]T, error)) Command {
-	return ViewOf(name, "", help, func(ctx context.Context, _ string) ([]T, error) { return fetch(ctx) })
-}
-
-// ViewOf is View for a command with an argument.
-func ViewOf[T any](name, argument, help string, fetch func(context.Context, string) ([]T, error)) Command {
-	c := Command{Name: name, Argument: argument, Help: help}
+	c := Command{Name: name, Help: help}
 	var fields [][]int
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[T]()) {
 		if column, _, _ := strings.Cut(field.Tag.Get("json"), ","); column != "" && column != "-" {
@@ -25,8 +20,8 @@ func ViewOf[T any](name, argument, help string, fetch func(context.Context, stri
 			c.Columns, fields = append(c.Columns, Column{column, oid}), append(fields, field.Index)
 		}
 	}
-	c.Run = func(ctx context.Context, argument string) ([][]any, error) {
-		items, err := fetch(ctx, argument)
+	c.Run = func(ctx context.Context, _ string) ([][]any, error) {
+		items, err := fetch(ctx)
 		rows := make([][]any, len(items))
 		for i := range items {
 			for _, field := range fields {
