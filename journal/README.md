@@ -30,6 +30,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Advisory locks and listeners across a failover](advisory-locks.md)
 - [Direct connections on a new primary](direct-connections.md)
 - [Held cursors as values](held-cursors.md)
+- [Forecasting what a failover would fail](forecast.md)
 - [Measuring with real programs](real-applications.md)
 - [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
@@ -45,6 +46,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Traffic worth tuning on](application-traffic.md)
 - [One door](one-door.md)
 - [Statements that send rows elsewhere, and commits that skip the standbys](sending-and-skipping.md)
+- [Listeners beside a trigger that notifies](stored-notifications.md)
 - [Telling autovacuum's commits from a notifier's](autovacuum-and-claims.md)
 - [`holdfast commits` fails in place of guessing](incomplete-commits.md)
 
