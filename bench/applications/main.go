@@ -37,6 +37,7 @@ var modes = map[string]func(*bench, context.Context) error{
 	"crash":      (*bench).crashes,
 	"switchover": (*bench).switchovers,
 	"rate":       (*bench).rates,
+	"assess":     (*bench).assessments,
 }
 
 func parseOptions() (o options, err error) {
@@ -45,7 +46,7 @@ func parseOptions() (o options, err error) {
 		names = append(names, p.name)
 	}
 	chosen := flag.String("programs", strings.Join(names, ","), "the programs to run")
-	flag.StringVar(&o.mode, "mode", "crash", "crash, switchover, or rate (no fault, against direct connections)")
+	flag.StringVar(&o.mode, "mode", "crash", "crash, switchover, rate (no fault, against direct connections), or assess (holdfast assess against a proxy's counters)")
 	flag.StringVar(&o.holdfast, "holdfast", "bin/holdfast", "the build to measure")
 	flag.StringVar(&o.pgBin, "pg-bin", filepath.Join(os.Getenv("HOLDFAST_PG18"), "bin"), "the folder of PostgreSQL's programs")
 	flag.StringVar(&o.out, "out", "", "a folder for the logs, each program's kinds of transaction, and those that failed (default: a temporary one)")
@@ -54,7 +55,7 @@ func parseOptions() (o options, err error) {
 	flag.IntVar(&o.want, "want", 100, "crash until each program has had this many writing transactions interrupted")
 	flag.IntVar(&o.faults, "faults", 0, "the number of switchovers (default 10), or the most crashes (default 150)")
 	flag.DurationVar(&o.think, "think", time.Second, "a user's mean pause between requests, except in rate mode")
-	flag.DurationVar(&o.window, "window", 3*time.Second, "the length of each run in rate mode")
+	flag.DurationVar(&o.window, "window", 3*time.Second, "the length of each run in rate and assess modes")
 	flag.BoolVar(&o.gather, "gather", true, "delay writing transactions just before a fault, so that it interrupts more")
 	flag.Parse()
 	if modes[o.mode] == nil || flag.NArg() > 0 || o.users < 1 || o.window <= 0 || o.think < 0 {

@@ -33,12 +33,8 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.flags&effects.Schema != 0 || st.Validates {
 			s.backend.reuse.MakePrivate() // the catalog does not show what it may have left there
 		}
-		if s.backend.reuse.NoteSoil(s.needing(), st, s.w.made.Anything()); s.unseen(st) && (s.pin != 0 || !w.made.IsPlain(st)) {
-			flags |= s.class.db.Analyzer().WithinReach()
-		}
-		if st.Splices {
-			flags |= effects.Outside
-		}
+		s.backend.reuse.NoteSoil(s.needing(), st, w.made.Anything())
+		flags |= w.made.Beyond(st, w.flags, s.pin, s.class.db.Analyzer())
 		if st.MayCommit && flags&effects.Opaque != 0 {
 			w.judgement.RanUnknownProcedure()
 		}

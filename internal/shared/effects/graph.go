@@ -24,6 +24,7 @@ type loader struct {
 	uuidFunctions []uint32
 	libraries     []string
 	hasCFunction  bool
+	guest         bool // see ReadAsGuest
 	awaiting      []afterRead
 }
 

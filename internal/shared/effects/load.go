@@ -197,6 +197,9 @@ func (l *loader) load(ctx context.Context, conn *pgconn.PgConn, ids []nodeID) er
 			name := fmt.Sprint("holdfast_load_", i)
 			sql = prepared(conn, name, strings.ReplaceAll(s.query, "WANTED", "= any($1::oid[])"), false) + "execute " + name + " ('{" + strings.Join(oids[s.of], ",") + "}')"
 		}
+		if l.guest {
+			sql = ForGuest(sql)
+		}
 		wanted, query = append(wanted, s), append(query, sql)
 	}
 	err := eachRow(ctx, conn, strings.Join(query, ";\n"), func(result int, r row) { wanted[result].row(l, r) })

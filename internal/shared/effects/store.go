@@ -267,6 +267,7 @@ type reading struct {
 	found  map[nodeID]*stored // nil for what is gone
 	small  string
 	afresh bool // no stamp in the store counts
+	guest  bool // see ReadAsGuest
 }
 
 // execute runs a query that the connection keeps prepared. Most looks find nothing, and statements wait for them.
@@ -435,6 +436,7 @@ func (r *reading) load(ctx context.Context, ids []nodeID) (*loader, error) {
 		b = &builtins{functions: map[uint32]function{}, bySymbol: map[string]uint32{}, reaches: map[libraryFile]imports.Reach{}}
 	}
 	l := newLoader(b)
+	l.guest = r.guest
 	if err := l.load(ctx, r.conn, ids); err != nil {
 		return nil, err
 	}

@@ -89,13 +89,18 @@ type Declaration struct {
 	Settings  *session.Settings
 }
 
+// MayRunTwice reports whether a DECLARE does nothing but make its cursor.
+func MayRunTwice(st *effects.Statement) bool {
+	const harmless = effects.PrimaryOnly | effects.Holds | effects.Acquires | effects.ForceMarker | effects.ReadsAnySetting | effects.TransactionTime
+	return st.Flags&^harmless == 0 && len(st.Sets) == 0 && st.Needs == 0
+}
+
 // Copy returns nil unless the DECLARE may run twice, its values' text says all of them, and there is room beside the session's other cursors. memory is the proxy's.
 func (k *Kept) Copy(d Declaration, store *Store, memory int) *Copy {
-	const harmless = effects.PrimaryOnly | effects.Holds | effects.Acquires | effects.ForceMarker | effects.ReadsAnySetting | effects.TransactionTime
 	st, lexing := d.Statement, d.Told.Lexing
 	digits, _ := d.Settings.Get("extra_float_digits")
 	switch {
-	case st.Flags&^harmless != 0, len(st.Sets) > 0, st.Needs != 0:
+	case !MayRunTwice(st):
 		return nil
 	case k.Any() && len(k.now) >= mostCursors, store.bytes >= memory/cursorsPart:
 		return nil

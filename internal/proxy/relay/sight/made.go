@@ -49,3 +49,14 @@ func (m *Made) Redefined(flags effects.Flags, pin session.Holdings) bool {
 func Unseen(st *effects.Statement, redefined bool) bool {
 	return st.Unseen || redefined && (effects.TakesSnapshot(st) || st.Flags&effects.Writes != 0)
 }
+
+// Beyond returns the effects that a statement may have though its analysis lacks them. earlier is those of its transaction so far.
+func (m *Made) Beyond(st *effects.Statement, earlier effects.Flags, pin session.Holdings, catalog *effects.Analyzer) (flags effects.Flags) {
+	if Unseen(st, m.Redefined(earlier, pin)) && (pin != 0 || !m.IsPlain(st)) {
+		flags = catalog.WithinReach()
+	}
+	if st.Splices {
+		flags |= effects.Outside
+	}
+	return flags
+}

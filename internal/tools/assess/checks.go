@@ -1,0 +1,95 @@
+package assess
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"holdfast/internal/agent/postgres/sharing"
+	"holdfast/internal/shared/effects"
+)
+
+type weight int
+
+const (
+	note weight = iota
+	obstacle
+	aboutLog // a note that matters only if a log is read
+)
+
+// A check is a query for the names of whatever is in the way.
+type check struct {
+	weight       weight
+	what, remedy string
+	query        string
+}
+
+var serverChecks = []check{
+	{obstacle, "The release is not one of PostgreSQL 15 to 19", "Upgrade it first.",
+		`select current_setting('server_version') where current_setting('server_version_num')::int not between 150000 and 199999`},
+	{obstacle, "These roles are a managed service's, where no agent can run beside the server", "Move the database to hosts of your own.",
+		`select rolname from pg_roles where rolname in ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin', 'alloydbsuperuser', 'neon_superuser')`},
+	{obstacle, "These databases have a name that leads to the proxy's console", "Rename them.",
+		`select datname from pg_database where datname in ('holdfast', 'pgbouncer')`},
+	{obstacle, "These settings bear on answers, and are on the server's command line", "Put them in [agent.settings].",
+		`select name from pg_settings where source = 'command line' and name in (select unnest(known) from (` + effects.ForGuest(sharing.NamesQuery) + `) names (known, custom))
+			and name <> 'synchronous_commit'`},
+	{note, "Commit timestamps are on", "Keep track_commit_timestamp in postgresql.conf or [agent.settings], or the adoption is refused.",
+		`select name from pg_settings where name = 'track_commit_timestamp' and setting = 'on'`},
+	{obstacle, "These lines of pg_hba.conf have a method that a proxy lacks", "Give their clients a method of the proxy's hba_file, or admit them to the servers in agent.hba.",
+		`select concat('line ', line_number, ': ', auth_method) from pg_hba_file_rules where type <> 'local' and database <> '{replication}'
+			and auth_method not in ('reject', 'scram-sha-256', 'md5', 'password', 'cert') and address not in ('127.0.0.1', '::1')`},
+	{note, "This server is a standby, which has no rows of unlogged tables", "Assess the primary too.", `select 'in recovery' where pg_is_in_recovery()`},
+	{note, "Commits do not wait for a standby now", "Each will wait for a majority of the nodes, which takes a round trip and a flush.",
+		`select name from pg_settings where not pg_is_in_recovery() and (name = 'synchronous_standby_names' and setting = '' or name = 'synchronous_commit' and setting in ('off', 'local'))`},
+	{note, "These logical slots have consumers, which the servers will not admit directly", "Point them at a proxy, or admit them in agent.hba.",
+		`select slot_name from pg_replication_slots where slot_type = 'logical'`},
+	{note, "These roles load login_hook, so each of their sessions keeps a backend and ends at a failover", "Allow for them in backends.",
+		`select coalesce(rolname, '(all)') from pg_db_role_setting left join pg_roles r on r.oid = setrole, unnest(setconfig) s where s like 'session\_preload\_libraries=%login\_hook%'`},
+	{aboutLog, "These settings log single statements, which are counted as transactions and skew the shares", "Turn them off while you sample.",
+		`select name from pg_settings where name = 'log_statement' and setting in ('ddl', 'mod') or name = 'log_min_duration_statement' and setting not in ('-1', '0')
+			or name = 'log_min_duration_sample' and setting <> '-1'`},
+}
+
+var databaseChecks = []check{
+	{obstacle, "These unlogged tables are not empty, and would be emptied", "ALTER TABLE ... SET LOGGED, or TRUNCATE ... RESTART IDENTITY.",
+		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'r' and pg_relation_size(oid) > 0`},
+	{obstacle, "These unlogged sequences have been used, and would start again", "ALTER SEQUENCE ... SET LOGGED, or RESTART.",
+		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'S' and not pg_is_in_recovery()
+			and case when relkind = 'S' and has_sequence_privilege(oid, 'select, usage') then pg_sequence_last_value(oid) is not null end`},
+	{note, "The role may not read these unlogged sequences, which stop an adoption if they have been used", "Grant it SELECT on them, or ALTER SEQUENCE ... SET LOGGED.",
+		`select oid::regclass::text from pg_class where relpersistence = 'u' and case when relkind = 'S' then not has_sequence_privilege(oid, 'select, usage') end`},
+	{note, "With these login triggers each session keeps a backend, and ends at a failover", "Drop them, or allow for every session in backends.",
+		`select evtname from pg_event_trigger where evtevent = 'login' and evtenabled <> 'D'`},
+	{note, "These extensions may connect to the server directly, which it will refuse", "Point them at a proxy, or admit them in agent.hba.",
+		`select extname from pg_extension where extname in ('pg_cron', 'dblink', 'postgres_fdw', 'pgagent')`},
+}
+
+// apply runs checks. where comes ahead of each name that they find.
+func (s *server) apply(ctx context.Context, conn *pgx.Conn, checks []check, where string) error {
+	const insufficientPrivilege = "42501"
+	for _, c := range checks {
+		rows, _ := conn.Query(ctx, `select name::text from (`+c.query+`) found (name) order by 1`)
+		names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == insufficientPrivilege {
+			add(&s.notes, "The role lacks a right, so something was not checked", "Grant it, or look for yourself.", where+refusal.Message)
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			add([]*[]Finding{note: &s.notes, obstacle: &s.obstacles, aboutLog: &s.logNotes}[c.weight], c.what, c.remedy, where+name)
+		}
+	}
+	return nil
+}
+
+func add(findings *[]Finding, what, remedy, name string) {
+	i := slices.IndexFunc(*findings, func(f Finding) bool { return f.What == what })
+	if i < 0 {
+		i, *findings = len(*findings), append(*findings, Finding{What: what, Remedy: remedy})
+	}
+	(*findings)[i].Names = append((*findings)[i].Names, name)
+}
