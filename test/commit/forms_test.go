@@ -43,6 +43,11 @@ var wrapped = []generating{
 	shaped("sorted anew", addTwo, "select id from x order by id desc"),
 	shaped("renamed", addTwo, "select to_json(y) from x y (u, id)"),
 	shaped("a number in a text", addTwo, "select 'INV-' || lpad(id::text, 6, '0') || '-' || v, format('/docs/%s?v=%s', u, v) from x"),
+	shaped("more JSON", addTwo, `select json_object_agg(v, jsonb_set(to_jsonb(x), '{v}', '1')) from x`),
+	shaped("more text", addTwo, "select array_to_string(array_agg(to_char(id, 'FM0000')), ';'), json_agg(upper(u::varchar(40))) from x"),
+	shaped("a subscript", addDoc, "select (array_agg(id::numeric))[1]::text from x"),
+	{name: "SQL/JSON", needs18: true, stored: "Query select json_arrayagg(json_object('id': id, 'u': u) order by v) from doc",
+		before: []string{"Query " + addTwo + "select json_arrayagg(json_object('id': id, 'u': u)) from x"}},
 	shaped("arithmetic", addTwo, "select 2 * id + 1000, string_agg(u::text, ',') from x group by id order by id"),
 	{name: "a parent and its children", stored: "Query select json_build_object('id', id, 'children', (select json_agg(c order by id) from child c)) from t", before: []string{
 		`Query with p as (insert into t (v) values ('a') returning id), c as (insert into child (parent) select id from p, generate_series(1, 2) returning *)
@@ -105,6 +110,8 @@ var stamping = []generating{
 	{name: "a deferred trigger's time", refused: replay.HiddenClock, before: []string{showTime, "Query insert into later values (1)"},
 		admin: `create table later (n int); create function log_later() returns trigger language plpgsql as $$ begin insert into stamp values ('a', now()); return new; end $$;
 			create constraint trigger log after insert on later initially deferred for each row execute function log_later()`},
+	{name: "a read that starts at its Bind", refused: replay.HiddenClock, before: []string{showTime, "Run select from stamp where at > cutoff() | Sync"},
+		admin: "create function cutoff() returns timestamptz language plpgsql stable as 'begin return now(); end'"},
 	{name: "an inlined function's time", refused: replay.HiddenClock, before: []string{showTime, "Run insert into stamp values ('a', moment()) | Sync"},
 		admin: "create function moment() returns timestamptz language sql stable as 'select now()'"},
 }
@@ -140,6 +147,8 @@ var lookalikes = []generating{
 		admin: "create function array_to_json(int8) returns json language sql as $$ select '1000'::json $$"},
 	{name: "some of an update's rows", admin: "insert into doc (v) values ('a'), ('b')", refused: replay.ShowsGenerated,
 		before: []string{"Query with x as (update doc set u = gen_random_uuid() returning u) select u from x limit 1"}},
+	{name: "some of an update's rows, as text", admin: "insert into doc (v) values ('a'), ('b')", refused: replay.ShowsGenerated,
+		before: []string{"Query with x as (update doc set u = gen_random_uuid() returning *) select string_agg(case when v = 'a' then u::text end, ',') from x"}},
 	{name: "some of an insert's rows", refused: replay.ShowsGenerated, before: []string{"Query " + addTwo + "select id from x where v = 'b'"}},
 	{name: "given and drawn ids, sorted", refused: replay.ShowsGenerated,
 		before: []string{"Query with x as (insert into t values (default, 'a'), (-5, 'b') returning id) select id from x order by id"}},

@@ -2,6 +2,7 @@ package generated
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,9 @@ func (l *level) expression(n *pg.Node) form {
 	case *pg.Node_AIndirection:
 		f := l.expression(e.AIndirection.Arg)
 		for _, part := range e.AIndirection.Indirection {
+			if index := part.GetAIndices(); f.kind == list && index != nil && !index.IsSlice && len(e.AIndirection.Indirection) == 1 && f.inner.kind != list && f.inner.kind != tuple {
+				return f.inner.loosened(true)
+			}
 			f = f.column(part.GetString_().GetSval())
 		}
 		return f
@@ -39,6 +43,18 @@ func (l *level) expression(n *pg.Node) form {
 		return tupleOf(l.arguments(e.AArrayExpr.Elements))
 	case *pg.Node_SubLink:
 		return l.subquery(e.SubLink)
+	case *pg.Node_JsonObjectConstructor:
+		var args []*pg.Node
+		for _, pair := range e.JsonObjectConstructor.Exprs {
+			args = append(args, pair.GetJsonKeyValue().Key, pair.GetJsonKeyValue().Value.RawExpr)
+		}
+		if givesJSON(e.JsonObjectConstructor.Output) && !e.JsonObjectConstructor.AbsentOnNull {
+			return l.object(args)
+		}
+	case *pg.Node_JsonArrayAgg:
+		if agg := e.JsonArrayAgg.Constructor; givesJSON(agg.Output) && agg.Over == nil {
+			return toJSON(listOf(l.withoutCalls().expression(e.JsonArrayAgg.Arg.RawExpr).loosened(true)))
+		}
 	case *pg.Node_CoalesceExpr:
 		if args := e.CoalesceExpr.Args; len(args) == 2 && isEmpty(args[1]) {
 			return l.expression(args[0]).orEmpty()
@@ -109,14 +125,20 @@ func (l *level) arguments(args []*pg.Node) (fields []field) {
 }
 
 func (l *level) cast(f form, to *pg.TypeName) form {
+	const longestID = 36
 	name := lastName(to.Names)
-	if to.Typmods != nil || to.ArrayBounds != nil || !l.scope.IsPlain(name) || len(to.Names) > 1 && lastName(to.Names[:1]) != "pg_catalog" {
+	if length, _ := integerOf(slices.Concat(to.Typmods, []*pg.Node{nil})[0]); name == "varchar" && length >= longestID {
+		f = unchanged(f.unpadded())
+	} else if to.Typmods != nil {
+		return form{}
+	}
+	if to.ArrayBounds != nil || !l.scope.IsPlain(name) || len(to.Names) > 1 && lastName(to.Names[:1]) != "pg_catalog" {
 		return form{}
 	}
 	switch name {
 	case "text", "varchar":
 		return toText(f)
-	case "int2", "int4", "int8":
+	case "int2", "int4", "int8", "numeric":
 		return toInteger(f)
 	case "uuid":
 		return toUUID(f)
@@ -170,9 +192,7 @@ func (l *level) operator(name string, left, right *pg.Node) form {
 		if b.sparse { // a key that it lacks may be the other's
 			return form{}
 		}
-		both := toJSON(rowOf(slices.Concat(a.keys(left), b.keys(right))))
-		both.sparse = a.sparse
-		return both
+		return merged(a, a.keys(left), b.keys(right))
 	case name == "||" && (a.kind == scalar || a.kind == asText) && (b.kind == scalar || b.kind == asText):
 		return joined(slices.Concat(a.piecesOf(left), b.piecesOf(right)))
 	case name == "+" && rightIsNumber:
@@ -202,6 +222,31 @@ func (f form) piecesOf(n *pg.Node) []piece {
 }
 
 func (f form) isObject() bool { return f.kind == asJSON && f.inner.kind == row }
+
+// merged is for an object that gets more keys, or other values for some.
+func merged(f form, own, added []field) form {
+	both := toJSON(rowOf(slices.Concat(own, added)))
+	both.sparse = f.sparse
+	return both
+}
+
+// topKey is a path of one plain key.
+var topKey = regexp.MustCompile(`^\{(\w+)\}$`)
+
+// givesJSON reports whether a RETURNING clause of SQL/JSON, if any, names one of its own types.
+func givesJSON(output *pg.JsonOutput) bool {
+	return output == nil || family(lastName(output.TypeName.Names)) == "json"
+}
+
+// object takes keys and values in turn.
+func (l *level) object(args []*pg.Node) form {
+	var fields []field
+	for pair := range slices.Chunk(args, 2) {
+		key, known := textOf(pair[0])
+		fields = append(fields, field{form: l.expression(pair[len(pair)-1]), name: key, wild: !known})
+	}
+	return toJSON(rowOf(fields))
+}
 
 // keys returns those of an operand of jsonb's ||.
 func (f form) keys(n *pg.Node) (fields []field) {
@@ -247,7 +292,7 @@ func (f form) member(key *pg.Node) (part form) {
 
 // scalars are the functions of which it is known that they return no set.
 var scalars = strings.Fields(`to_json row_to_json array_to_json json_strip_nulls json_pretty json_build_object json_build_array json_agg array_agg string_agg
-	min max concat format lpad count current_setting nextval currval lastval now`)
+	json_set json_object_agg array_to_string upper lower to_char min max concat format lpad count current_setting nextval currval lastval now`)
 
 // family is the name of a function, or of its twin for json.
 func family(name string) string { return strings.Replace(name, "jsonb", "json", 1) }
@@ -283,18 +328,31 @@ func (l *level) function(name string, n *pg.FuncCall) form {
 	case "json_build_array":
 		return toJSON(tupleOf(l.arguments(args)))
 	case "json_build_object":
-		var fields []field
-		for pair := range slices.Chunk(args, 2) {
-			key, known := textOf(pair[0])
-			fields = append(fields, field{form: l.expression(pair[len(pair)-1]), name: key, wild: !known})
+		return l.object(args)
+	case "json_set":
+		if key := topKey.FindStringSubmatch(args[min(1, len(args)-1)].GetAConst().GetSval().GetSval()); key != nil && len(args) == 3 {
+			if f := l.expression(args[0]); f.isObject() {
+				return merged(f, f.keys(args[0]), []field{{form: toJSON(l.expression(args[2])), name: key[1]}})
+			}
 		}
-		return toJSON(rowOf(fields))
+	case "json_object_agg":
+		return toJSON(valuesOf(l.withoutCalls().expression(args[len(args)-1])))
 	case "json_agg":
 		return toJSON(listOf(each()))
 	case "array_agg":
 		return listOf(each())
 	case "string_agg":
 		return separated(each(), last)
+	case "array_to_string":
+		if f := l.expression(args[0]); f.kind == list && len(args) == 2 {
+			return separated(*f.inner, last)
+		}
+	case "upper", "lower":
+		return unchanged(l.expression(args[0]))
+	case "to_char":
+		if digits.MatchString(last) {
+			return unchanged(l.expression(args[0])).padding()
+		}
 	case "min", "max":
 		return each().loosened(true)
 	case "lpad":
@@ -319,6 +377,9 @@ func (l *level) pieceOf(n *pg.Node) piece {
 	f.pieces = nil
 	return f.piecesOf(n)[0]
 }
+
+// digits is a pattern of to_char for just those. A number that does not fit gives none.
+var digits = regexp.MustCompile(`^(?i:FM)[09]+$`)
 
 // format takes a pattern that has only %s.
 func (l *level) format(args []*pg.Node) form {

@@ -3,6 +3,7 @@ package generated
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,9 +30,10 @@ type undo func(value) []value
 // trail leads from a value back to one origin.
 type trail struct {
 	origin
-	steps []undo // in the order in which the server has taken them
-	alone bool   // the value has nothing else in it
-	loose bool   // rows may have been left out, repeated or reordered
+	steps  []undo // in the order in which the server has taken them
+	alone  bool   // the value has nothing else in it
+	padded bool   // but zeros, so that it may be of any length
+	loose  bool   // rows may have been left out, repeated or reordered
 }
 
 // form is what is known of an expression. The zero value is for one that shows no generated value.
@@ -84,7 +86,7 @@ const mostTrails = 4096
 // through returns the trails after one more step. alone says that this adds nothing to a value.
 func (f form) through(step undo, alone bool) (trails []trail) {
 	for _, t := range f.trails[:min(len(f.trails), mostTrails)] {
-		trails = append(trails, trail{t.origin, append(slices.Clip(t.steps), step), t.alone && alone, t.loose || f.loose})
+		trails = append(trails, trail{t.origin, append(slices.Clip(t.steps), step), t.alone && alone, t.padded, t.loose || f.loose})
 	}
 	return trails
 }
@@ -149,14 +151,33 @@ func linear(f form, factor, offset int64) form {
 	})
 }
 
+// unchanged is for a step that leaves an id legible.
+func unchanged(f form) form {
+	return form{trails: toText(f.whereAlone()).trails, sparse: f.sparse}
+}
+
+// padding marks the result of a step that may add zeros.
+func (f form) padding() form {
+	for i := range f.trails {
+		f.trails[i].padded = true
+	}
+	return f
+}
+
+// unpadded is for a step that may cut a text short, which would leave what looks like a smaller number.
+func (f form) unpadded() form {
+	f.trails = slices.DeleteFunc(slices.Clone(f.trails), func(t trail) bool { return t.padded })
+	return f
+}
+
 // zeroPadded is for lpad, which cuts a text that needs no padding.
 func zeroPadded(f form) form {
-	return f.computed(func(v value) value {
+	return f.unpadded().computed(func(v value) value {
 		if !bytes.HasPrefix(v.data, []byte("0")) {
 			return value{}
 		}
 		return value{data: v.data}
-	})
+	}).padding()
 }
 
 func rowOf(fields []field) form {
@@ -203,9 +224,21 @@ func tupleOf(fields []field) form {
 
 func listOf(f form) form { return form{kind: list, inner: &f, trails: f.through(elements, false)} }
 
-// separated is for string_agg.
+// valuesOf is for a JSON object with a key for each row.
+func valuesOf(f form) form {
+	return form{loose: true, trails: f.through(func(v value) []value {
+		object := members(v)
+		var values []value
+		for _, key := range slices.Sorted(maps.Keys(object)) {
+			values = append(values, object[key])
+		}
+		return values
+	}, false)}
+}
+
+// separated is for a list as text.
 func separated(f form, separator string) form {
-	if separator == "" || strings.ContainsAny(separator, "-0123456789abcdef") {
+	if separator == "" || strings.ContainsAny(separator, "-0123456789abcdefABCDEF") {
 		return form{}
 	}
 	return form{trails: f.whereAlone().through(func(v value) (values []value) {
@@ -213,7 +246,7 @@ func separated(f form, separator string) form {
 			values = append(values, value{data: part})
 		}
 		return values
-	}, false)}
+	}, false), loose: true} // it leaves NULLs out
 }
 
 // piece is a part of a text: a constant, or the output of a value.
@@ -224,8 +257,8 @@ type piece struct {
 
 // joined is for a text that is made of pieces. It is read only if there is just one way to cut it.
 func joined(pieces []piece) (f form) {
-	const mostPieces, anything, id = 32, `(.*)`, `([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|-?\d*)`
-	const shortestID = `(-?\d*|[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})`
+	const mostPieces, anything, id = 32, `(.*)`, `([[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|-?\d*)`
+	const shortestID = `(-?\d*|[[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12})`
 	pattern := func(flags string, at int, own string) *regexp.Regexp {
 		parts := slices.Repeat([]string{anything}, len(pieces))
 		for i, p := range pieces {

@@ -75,14 +75,15 @@ const insert = "insert into t (v) values ('a') returning id"
 func TestTextsKeepTheirMeaning(t *testing.T) {
 	for text, want := range map[string]string{
 		insert: "INSERT INTO t (v, id) OVERRIDING SYSTEM VALUE VALUES ('a', '7') RETURNING id",
-		`insert into t ("v") values (E'it''s \\ é;--') returning t.id`: `(E'it''s \\ é;--', '7')`,
-		"select nextval('s')::int as n":                                "CASE WHEN true THEN '7'::bigint ELSE nextval('s') END",
-		"insert into t (v) select $1 where $2 returning id":            "SELECT $1, COALESCE(",
-		"select nextval('s') + 1":                                      "'6'::bigint",
-		"select nextval('s') % 10":                                     "",
-		"insert into t (v) values ('a') returning abs(id)":             "",
-		"insert into t (v) values ('a') returning old.id":              "",
-		"insert into t overriding user value values (1) returning id":  "",
+		`insert into t ("v") values (E'it''s \\ é;--') returning t.id`:               `(E'it''s \\ é;--', '7')`,
+		"select nextval('s')::int as n":                                              "CASE WHEN true THEN '7'::bigint ELSE nextval('s') END",
+		"insert into t (v) select $1 where $2 returning id":                          "SELECT $1, COALESCE(",
+		"select nextval('s') + 1":                                                    "'6'::bigint",
+		"insert into t (v) values ('a') returning to_char(id, 'FM000')::varchar(40)": "",
+		"select nextval('s') % 10":                                                   "",
+		"insert into t (v) values ('a') returning abs(id)":                           "",
+		"insert into t (v) values ('a') returning old.id":                            "",
+		"insert into t overriding user value values (1) returning id":                "",
 	} {
 		x := begin(t)
 		x.run(text, "7")

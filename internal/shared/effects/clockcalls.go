@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"holdfast/internal/shared/sqltext"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // A replay can give its time to PL/pgSQL by the search path: see probe.LendClock. This file tells whether that is enough.
@@ -15,9 +17,9 @@ var clockCalls = []string{"now", "transaction_timestamp"}
 // the session's search path, and cannot tell that this has changed. It parses, and may run on any thread.
 func (s Scope) TakesLentClock(statement []byte) bool {
 	c := s.catalog
-	w := walker{analysis: newAnalysis(c), top: &Statement{}}
+	w, src := walker{analysis: newAnalysis(c), top: &Statement{}}, newSource(sqltext.Scanner{Text: statement, Dialect: s.Lexing.Dialect()}, c, nil)
 	if c.Builtins == "" || slices.ContainsFunc(clockCalls, func(name string) bool { return len(c.named(name).functions) > 0 }) ||
-		!w.run(newSource(sqltext.Scanner{Text: statement, Dialect: s.Lexing.Dialect()}, c, nil)) || w.top.Kind != Plain || w.top.IsCursor {
+		!w.run(src) || w.top.Kind != Plain || w.top.IsCursor || w.startsAtBind(w.parse(src)) {
 		return false
 	}
 	takes := w.Flags&TransactionTime == 0 && !w.heedsPath()
@@ -30,6 +32,13 @@ func (s Scope) TakesLentClock(statement []byte) bool {
 	})
 	w.follow(elsewhere, func(_ *node, f *facts) { takes = takes && f.Flags&TransactionTime == 0 })
 	return takes
+}
+
+// startsAtBind reports whether a statement only reads some tables. Its Bind may then call a stable function, to leave partitions out.
+func (w *walker) startsAtBind(tree *pg.Node) bool {
+	return slices.ContainsFunc(w.Uses, func(id nodeID) bool { return id.kind() == ofRelation }) && !contains([]*pg.Node{tree}, func(node any) bool {
+		return is[*pg.InsertStmt](node) || is[*pg.UpdateStmt](node) || is[*pg.DeleteStmt](node) || is[*pg.MergeStmt](node)
+	})
 }
 
 // heedsPath reports whether code may read or set the search path, or leave a cursor that runs after it has been put back.

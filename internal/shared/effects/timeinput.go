@@ -112,21 +112,27 @@ func soleCall(from *pg.RangeFunction) *pg.Node {
 	return from.Functions[0].GetList().Items[0]
 }
 
-// follows takes a function in FROM that only passes on what it is given, and lets all the names of its columns stand for the call.
+// ofKnownColumns are functions whose columns have the function's name, or key and value.
+var ofKnownColumns = setOf(`json_each jsonb_each json_each_text jsonb_each_text json_array_elements jsonb_array_elements
+	json_array_elements_text jsonb_array_elements_text generate_series`)
+
+// follows takes one of those in FROM, or one that only passes on what it is given, and lets all the names of its columns stand for the call.
 func (s *timeScope) follows(from *pg.RangeFunction, src *source) bool {
 	call := soleCall(from)
 	function := src.resolve(lastName(call.GetFuncCall().GetFuncname()))
-	if !passesOn[function] || from.Coldeflist != nil || len(s.catalog.named(function).functions) > 0 {
+	if !passesOn[function] && !ofKnownColumns[function] || from.Coldeflist != nil || len(s.catalog.named(function).functions) > 0 {
 		return false
 	}
-	names := []string{function, "value", src.resolve(from.Alias.GetAliasname())}
+	names := []string{function, "key", "value", src.resolve(from.Alias.GetAliasname())}
 	for _, column := range from.Alias.GetColnames() {
 		names = append(names, src.resolve(column.GetString_().GetSval()))
 	}
 	for _, name := range names {
 		s.aliases[name] = append(s.aliases[name], call)
 	}
-	s.inFrom = append(s.inFrom, call)
+	if !ofKnownColumns[function] {
+		s.inFrom = append(s.inFrom, call)
+	}
 	return true
 }
 
