@@ -1,6 +1,7 @@
 # A replay keeps the values that its client has seen
 
 **Decision.** A first run keeps the rows that may show a generated value. A replay parses those statements, puts the values into their text, analyses the new text again, and is refused if anything that is left could tell.
+It finds a value by undoing each step from its source to the reply, and lends its time to PL/pgSQL through the search path.
 [The manual](../docs/generated-values.md) lists the forms.
 
 ## The problem
@@ -36,7 +37,7 @@ A row that the proxy had but its client did not is dropped, since no seal covers
 | `DO NOTHING` skips some rows | The id went to another row | Every row must have come back. For a query, one row too many is an error |
 | An unseen draw comes first | It was now the greater | Refused |
 | A function calls `currval` | It linked the wrong row | Refused. A call in the statement gets its value as [after a change of backend](sequence-values.md) |
-| A trigger reads the clock | Periods overlapped | Refused |
+| A trigger reads the clock | Periods overlapped | It is [lent the kept time](#the-time-in-triggers), or refused |
 | An unseen default reads it | It differed from the `now()` that was shown | It is written out |
 | The input `'now'` | The same | Refused |
 | A later query shows an older row's UUID | Argued: the new row would get it too | The query must be proven to show the new row, unchanged |
@@ -44,7 +45,70 @@ A row that the proxy had but its client did not is dropped, since no seal covers
 The second analysis is what makes the list short. Whatever the rewriting does not understand stays in the text, keeps its effects, and meets these rules.
 The new text comes from the parser's library, which can leave out parentheses, so it is parsed again and must give the same tree.
 
-`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each of 29 rules, and a test fails for each. CI only checks that the mutants still apply.
+`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each of 43 rules, and a test fails for each. CI only checks that the mutants still apply.
+
+## Finding a value in a reply
+
+At first a value had to be a column of the reply. API servers have the database shape that, as in `WITH x AS (INSERT ... RETURNING *) SELECT json_agg(x) FROM x`, and one failed 32 of 157 and 40 of 155 writes in flight.
+We wanted to learn the values from the server, whatever the reply looks like. All but the last row were only argued.
+
+| Option | Result |
+|---|---|
+| `currval` behind each statement, in the same packet | It fails the transaction if nothing was drawn, gives one value of many, and knows no UUID, which is the usual key of such servers |
+| The sequence's last value, which the seal reads anyway | Another session may have drawn since. It is a bound, and no proof |
+| Select the rows with the transaction's `xmin` | A scan of the table for each write, with the client's privileges and policies |
+| Read them from the new primary's log | An open transaction's records need not be there. Waiting for them is a round trip |
+| Add columns to `RETURNING` in the first run | Every write would be parsed and changed, with or without a failover. In a CTE the new columns show in `to_json(x)`, and only a setting could carry them out |
+| Run the replay with marked values first, and read the kept reply where the marks come out | Free without a failover, and needs no list of functions. But a mark also comes through `greatest(id, 1000)`, where the client saw 1000 and the row had 7. The replay would store 1000, and its digest would match. To rule that out takes the analysis of the next row, and each statement would cost one more run |
+| **Follow each column through the statement, and undo each step** | No cost without a failover. It replaced three readers: of `RETURNING` lists, of CTEs that are passed on, and of later queries |
+
+So it is one rule with a list of steps, and not the server's word. A step that is not listed, such as `md5`, ends the trail, and the replay differs as before.
+A value that is taken from the wrong place would pass the digest, so each step gives nothing unless it is sure:
+
+| Trap | The rule |
+|---|---|
+| A key comes twice, or `\|\|` overwrites it | Only the last field that may have the key is read |
+| `'{"id": 1000}' \|\| (row - 'id')` | Nothing is read from a right side that may lack keys. Our first version had this wrong, and a test found it |
+| A column is named like the row, an inner query has the same name, or `USING` merges two | PostgreSQL's rules for names. Anything with unknown columns in scope ends the trail |
+| `id \|\| n` | The longest and the shortest match must agree |
+| `lpad` cuts a long number | The text must begin with padding, and have had none before |
+| A sort or a join reorders the rows | Values of a sequence or `uuidv7()` are sorted, and random ones may have any order. Refused beside given values, or for a sequence that descends. We first asked the seal's reading for the direction, but none is made where tenants have sequences of one name. It is in the catalog now |
+| A filter hides one of an `UPDATE`'s two rows | Both would get the one UUID. Refused |
+| `INSERT ... DO NOTHING RETURNING id`, in a `UNION` with the older row | Nothing says which side gave the id, and no lock keeps the older row. Not followed |
+
+The parser lacks `RETURNING WITH (NEW AS n)`, so that clause goes through it as a column with a reserved name.
+
+A `uuidv7()` is like a value of one sequence for all tables: an unseen one that came first would now be the greater, which is refused. It also has the clock in it, so the time is kept with it. Otherwise a row's id would be older than its `created_at`.
+
+A cast of bound text to a row used to count as reading the clock whenever a function in `FROM` had passed the text on. Allowing it showed that the search for `'now'` missed text that is escaped, binary, or bound as `text` and then cast. It now finds those.
+
+## The time in triggers
+
+`NEW.updated_at := now()` is the commonest trigger. The server takes a transaction's time from the system clock, and only a parallel worker is ever given another. All but the last row were only argued.
+
+| Option | Result |
+|---|---|
+| Put the time into the statement, or correct the row afterwards | The trigger overwrites it |
+| `ALTER TABLE ... DISABLE TRIGGER` within the replay, or a second trigger for its duration | It takes the owner, and a lock that stops every other writer until the commit. Two replays deadlock |
+| `session_replication_role = replica`, through a function of the agent's, and do the trigger's work in the text | It would cover `CURRENT_TIMESTAMP` too. But it skips foreign keys and every other trigger, needs a pattern for each body, and hands out a superuser's power |
+| The agent edits the function while the epoch opens | It changes the user's code, a second crash leaves it changed, and DDL bars replays |
+| A lasting trigger of ours on each table | It is in every dump, and runs for every row |
+| A `now()` in the session's temporary schema | Functions are never looked for there |
+| **A `now()` in a schema of the agent's, ahead of `pg_catalog` for one statement** | The user's own code runs, unchanged |
+
+That last is the option that we had turned down above because it misses defaults and `CURRENT_TIMESTAMP`. It is sound once an analysis says which statements it is enough for: each body is analysed again with those calls taken out, and must then not read the time at all.
+Code that runs under another path is refused: beneath `SET search_path`, at the commit, in a cursor, or at a Bind, where SQL functions are inlined and stable ones prune partitions. We did not lend the time at the Bind too, since a new path has a prepared statement's constants read again.
+
+- The schema is named like another session's temporary one. Dumps, `psql` and the catalog of every release of ours skip those. Under any other name, an older agent would take every `now()` for a call of a user's function.
+- A role without `CREATE` could not shadow `now()` before, and must not be able to backdate an audit row now. So the time comes with a hash of it, the backend's PID and the event trigger's secret. Code that runs during the statement can read that, which serves only for that time on that backend.
+- The statement that lends the time fails if the schema or the secret is missing, so a replay never goes on with the wrong clock.
+- Hasura's trigger returns a copy of `NEW`, so that every update counted as choosing its rows by chance. Such a body is now read as if it used `NEW`.
+
+Twelve clients wrote as an API server does, with a role, bound JSON, `json_agg`, a `uuidv7()` on 18, and that trigger, and waited 20 ms before each commit.
+In 12 crashes each on PostgreSQL 15 and 18, 252 transactions were rescued and none failed. All 6,177 rows were as their clients had seen them.
+
+Without a failover the servers get the same messages as before, and `test/cost` has the same counts. The primary's CPU for such a block was 1,002 µs (749-1,099) before, and 966 µs (796-1,089) with these two changes alone.
+Those are the median and range of nine runs in turns of 3,200 blocks from `pgbench`, at 800 a second, on four cores of a machine whose load was 60.
 
 ## Keeping no more than was seen
 
@@ -70,5 +134,6 @@ In a trace on four such cores, 44 waits for a rewriting took over 15 ms, and 448
 
 ## What it does not cover
 
-- Values from triggers and functions, such as an `updated_at` that a trigger sets and `RETURNING *` shows, or Sequelize's `findOrCreate`.
+- Ids and UUIDs from triggers and functions, as in Sequelize's `findOrCreate`.
+- A trigger's `CURRENT_TIMESTAMP`, which is a keyword, and `moddatetime`, which is in C.
 - A second failover after the epoch has opened and before the replay has caught up. That gets 40001 for its locks. One after it keeps the values again.
