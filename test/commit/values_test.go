@@ -223,11 +223,9 @@ func replayEach(t *testing.T, all []generating) {
 			cases = slices.DeleteFunc(slices.Clone(all), func(c generating) bool { return c.needs18 })
 		}
 		admin.Exec(t, "alter default privileges grant all on tables to public", "alter default privileges grant usage on sequences to public")
-		schemas := ""
 		for slot, c := range cases {
-			schemas += fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s;", slot, valuesSchema, c.admin)
+			admin.Exec(t, fmt.Sprintf("create schema slot%d; grant usage on schema slot%[1]d to public; set local search_path = slot%[1]d; %s %s", slot, valuesSchema, c.admin))
 		}
-		admin.Exec(t, schemas)
 		clients, seen := make([]*pgtest.Client, len(cases)), make([][]string, len(cases))
 		for slot, c := range cases {
 			clients[slot] = pgtest.Connect(t, r.slotDSN(t, slot))
