@@ -107,7 +107,9 @@ func printRegions(w io.Writer, r *control.RegionStatus) {
 		}
 		fmt.Fprintf(w, " Region %s is %s%.1f s and %s behind.", r.Far, least, lag.Seconds, humanize.IBytes(lag.Bytes))
 	}
-	fmt.Fprintln(w)
+	if fmt.Fprintln(w); r.Moving {
+		fmt.Fprintf(w, "The home is moving to %s. 'holdfast switchover --region %s' takes that back.\n", r.Far, r.Home)
+	}
 }
 
 func printStatus(out io.Writer, s control.Status) error {

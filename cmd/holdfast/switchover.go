@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"time"
 
 	"holdfast/internal/agent"
+	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/config"
 )
 
@@ -14,25 +16,35 @@ func init() {
 	register(command{
 		name:    "switchover",
 		summary: "Make a standby the primary, between transactions",
-		usage:   "--config FILE [--to NAME] [--empty-unlogged]",
+		usage:   "--config FILE [--to NAME | --region NAME] [--empty-unlogged]",
 		help: `
 Proxies hold new transactions back while the running ones finish, and the
 primary then steps down. If they do not finish in time, nothing changes.
 A session ends with an error if it has state that cannot move, such as a
 temporary table. Unlogged tables and sequences keep their content, up to
-256 MB in all. Beyond that it is refused.`,
+256 MB in all. Beyond that it is refused.
+
+With --region, the other region becomes the home. The agents go on with that
+if this command or the primary is interrupted. Naming the home takes it back.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
 			connect := agentClientFlag(flags)
 			to := flags.String("to", "", "the `NAME` of the new primary; by default the successor, or another standby if that one lags")
+			region := flags.String("region", "", "the `NAME` of the region that is to be the home")
 			timeout := flags.Duration("timeout", 30*time.Second, "how long to keep trying for a moment with no transaction")
 			emptyUnlogged := flags.Bool("empty-unlogged", false, "do not take the rows of unlogged tables along")
 			return func(ctx context.Context, _ []string) error {
 				if *timeout <= 0 {
 					return usageError("--timeout must be above zero")
 				}
+				if *to != "" && *region != "" {
+					return usageError("--to and --region exclude each other; the new home's node of the highest priority becomes the primary")
+				}
 				client, err := connect()
 				if err != nil {
 					return err
+				}
+				if *region != "" {
+					return moveHome(ctx, client, cluster.Move{To: *region, Timeout: *timeout, EmptyUnlogged: *emptyUnlogged})
 				}
 				return switchover(ctx, client, *to, *timeout, *emptyUnlogged)
 			}
@@ -50,6 +62,18 @@ func switchover(ctx context.Context, client *agent.Client, to string, timeout ti
 		return fmt.Errorf("%s was passed over, because its log was not the longest; try again", to)
 	}
 	return nil
+}
+
+func moveHome(ctx context.Context, client *agent.Client, move cluster.Move) error {
+	record, err := client.MoveHome(ctx, move)
+	if errors.Is(err, agent.ErrHomeAlready) {
+		fmt.Printf("%s is the home already, and no move is wanted any more.\n", move.To)
+		return nil
+	}
+	if err == nil {
+		fmt.Printf("%s is the home, and %s is the primary, in epoch %d.\n", move.To, record.Primary, record.Epoch)
+	}
+	return err
 }
 
 // agentClientFlag declares --config, and returns a function that makes a client from that file.

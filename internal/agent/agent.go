@@ -163,6 +163,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	go a.pollStatus(ctx)
 	go a.rehearse(ctx)
 	go a.tendStreamedArchive(ctx)
+	if a.rules.Self.Region != "" {
+		go a.tendMoves(ctx)
+	}
 
 	a.log.Info("the agent has started", "node", a.cfg.Name, "engine", a.cfg.Engine, "data_dir", a.cfg.DataDir)
 	var logging sync.WaitGroup

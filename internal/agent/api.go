@@ -29,6 +29,7 @@ const (
 	switchoverPath = "/agent/1/switchover"
 	removePath     = "/agent/1/remove"
 	readmitPath    = "/agent/1/readmit"
+	movePath       = "/agent/1/move"
 	endTrialPath   = "/agent/1/end-trial"
 	// AcceptLossPath is answered in earnest only by the agents of package observe.
 	AcceptLossPath = "/agent/1/accept-loss"
@@ -37,6 +38,7 @@ const (
 // request is the body of every call.
 type request struct {
 	Member        string        `json:",omitempty"`
+	Region        string        `json:",omitempty"`
 	Timeout       time.Duration `json:",omitempty"`
 	EmptyUnlogged bool          `json:",omitempty"`
 }
@@ -64,6 +66,11 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	handle(mux, removePath, func(ctx context.Context, r request) (cluster.Record, error) { return a.remove(ctx, r.Member) })
 	handle(mux, readmitPath, func(ctx context.Context, r request) (cluster.Record, error) {
 		return a.store.Update(ctx, func(record *cluster.Record) bool { return record.Readmit(r.Member) })
+	})
+	handle(mux, movePath, func(ctx context.Context, r request) (cluster.Record, error) {
+		return a.store.Update(ctx, func(record *cluster.Record) bool {
+			return record.AskMove(cluster.Move{To: r.Region, Timeout: r.Timeout, EmptyUnlogged: r.EmptyUnlogged})
+		})
 	})
 	handle(mux, endTrialPath, func(ctx context.Context, _ request) (cluster.Record, error) {
 		return a.store.Update(ctx, (*cluster.Record).EndTrial)

@@ -71,11 +71,15 @@ func (c *Client) call(ctx context.Context, addr, path string, body *request, rep
 	return httpjson.Call(ctx, c.http, http.MethodPost, "https://"+addr+path, body, reply)
 }
 
-// callAny asks one agent after another until one of them obeys.
-func (c *Client) callAny(ctx context.Context, path, member string) (record cluster.Record, err error) {
+func (c *Client) callAny(ctx context.Context, path, member string) (cluster.Record, error) {
+	return c.askAny(ctx, path, &request{Member: member})
+}
+
+// askAny asks one agent after another until one of them obeys.
+func (c *Client) askAny(ctx context.Context, path string, body *request) (record cluster.Record, err error) {
 	var refused error
 	for _, addr := range c.agents {
-		if err = c.call(ctx, addr, path, &request{Member: member}, &record); err == nil {
+		if err = c.call(ctx, addr, path, body, &record); err == nil {
 			return record, nil
 		}
 		if _, ok := errors.AsType[*httpjson.Refusal](err); ok {

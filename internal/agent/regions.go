@@ -63,7 +63,7 @@ func regionStatus(s *cluster.Snapshot) *control.RegionStatus {
 	if far == "" {
 		return nil
 	}
-	status := &control.RegionStatus{Home: s.Record.Home(), Far: far}
+	status := &control.RegionStatus{Home: s.Record.Home(), Far: far, Moving: s.Record.Move.Wanted()}
 	if s.Lag != nil {
 		status.Lag = &control.RegionLag{Seconds: s.Lag.Time.Seconds(), Bytes: s.Lag.Bytes, AtLeast: s.Lag.AtLeast}
 	}

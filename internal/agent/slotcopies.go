@@ -72,7 +72,7 @@ func (a *Agent) awaitSlotCopies(ctx context.Context, to string) (string, error) 
 	slots, err := carrier.ListSlots(ctx)
 	for err == nil && slots.Has != "" {
 		s := a.published.snapshot()
-		for _, name := range slices.Concat([]string{s.Successor}, s.Admitted) {
+		for _, name := range slices.Concat([]string{s.Successor}, s.Admitted, s.Afar) {
 			if r := s.Reports[name]; (to == name || to == "" && s.Record.Votes(name) && !r.Delayed && a.hasOverrides(r)) && r.Slots.Cover(slots) {
 				return name, nil
 			}

@@ -23,6 +23,8 @@ const (
 	// pulses. Between them proxies let single statements through, and still hold new blocks.
 	pulsedDrainWindow         = longDrainWindow / 2
 	drainPulse, betweenPulses = 60 * time.Millisecond, 30 * time.Millisecond
+	// farTrips is how often the link is crossed while the far proxies hear of a drain, finish a short block, and say so.
+	farTrips = 8
 	// nearEnough is the replay backlog with which a successor may begin.
 	nearEnough = 4 << 20
 	// successorPatience is how long a switchover to any standby holds out for the named successor.
@@ -33,6 +35,8 @@ const (
 
 // ErrNotPrimary is Switchover's answer on any other node.
 var ErrNotPrimary = errors.New("this agent's server is not the primary")
+
+var errBusy = errors.New("another switchover is under way, or the agent is restarting or stopping")
 
 var errUndrained = errors.New("running transactions did not finish")
 
@@ -60,14 +64,18 @@ func (a *Agent) hasFailedSince(term primaryTerm) bool {
 // if unlogged tables cannot be taken along, unless they may be emptied.
 func (a *Agent) Switchover(ctx context.Context, to string, timeout time.Duration, emptyUnlogged bool) (cluster.Failover, error) {
 	if !a.turn.try() {
-		return cluster.Failover{}, errors.New("another switchover is under way, or the agent is restarting or stopping")
+		return cluster.Failover{}, errBusy
 	}
 	defer a.turn.release()
+	return a.switchOver(ctx, a.turn.wanted(), to, timeout, a.keeping(emptyUnlogged), func() {})
+}
+
+func (a *Agent) keeping(emptyUnlogged bool) keeps {
 	keep := keeps{slots: true}
 	if !emptyUnlogged {
 		keep.unlogged = a.newCargo(false)
 	}
-	return a.switchOver(ctx, a.turn.wanted(), to, timeout, keep, func() {})
+	return keep
 }
 
 // keeps is what a switchover must not lose.
@@ -205,8 +213,8 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			return fmt.Errorf("%s is the primary already", to)
 		case to != "" && !isMember:
 			return fmt.Errorf("the cluster has no member %q", to)
-		case s.Record.Far(to):
-			return fmt.Errorf("%s is in region %s, which is not the home", to, member.Region)
+		case s.Record.Far(to) && !s.Record.MovesTo(to):
+			return fmt.Errorf("%s is in region %s, which is not the home; --region moves that", to, member.Region)
 		case member.NonVoter && !s.Record.Votes(to):
 			return fmt.Errorf("%s has voter = false, so it cannot be the primary", to)
 		case len(s.Record.Members) == 1:
@@ -215,7 +223,7 @@ func (a *Agent) checkSuccessor(ctx context.Context, epoch uint64, to string) err
 			unfit = fmt.Errorf("the replay of %s is delayed or paused", to)
 		case to != "" && s.Reports[to].Jammed:
 			unfit = fmt.Errorf("a disk with the tables of %s has stalled", to)
-		case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)):
+		case to != "" && (!slices.Contains(s.Admitted, to) || !s.Record.Votes(to)) && !slices.Contains(s.Afar, to):
 			unfit = fmt.Errorf("%s has not caught up with the primary", to)
 		case !s.CanHandOver:
 			unfit = errors.New("too few standbys are up to elect another primary")
@@ -238,7 +246,7 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 	if _, err := a.awaitSuccessor(ctx, to, nearEnough); err != nil {
 		return "", err
 	}
-	ctx, cancel := context.WithTimeout(ctx, window)
+	ctx, cancel := context.WithTimeout(ctx, max(window, drainWindow+farTrips*a.published.snapshot().FarTrip))
 	defer cancel()
 	if err := a.drain(ctx, epoch, window == longDrainWindow); err != nil {
 		return "", errUndrained
@@ -252,7 +260,7 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 func (a *Agent) drain(ctx context.Context, epoch uint64, inPulses bool) error {
 	began := time.Now()
 	for a.published.drain(epoch); inPulses && time.Since(began) < pulsedDrainWindow; a.published.drain(epoch) {
-		pulse, cancel := context.WithTimeout(ctx, drainPulse)
+		pulse, cancel := context.WithTimeout(ctx, drainPulse+2*a.published.snapshot().FarTrip)
 		err := a.control.WaitDrained(pulse)
 		if cancel(); err == nil {
 			return nil

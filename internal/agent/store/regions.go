@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"holdfast/internal/shared/cluster"
 )
 
@@ -45,6 +47,18 @@ func (s *Store) update(ctx context.Context, change cluster.Change, turns func(*S
 		}
 	}
 	return cluster.Record{}, errors.New("each region's etcd says that the other's has the record")
+}
+
+// Check fails unless a region's etcd could take charge of the record.
+func (s *Store) Check(ctx context.Context, region string) error {
+	if !s.embedded { // there is only one
+		return nil
+	}
+	etcd, err := s.etcdOf(region)
+	if err == nil {
+		_, err = hedge(ctx, etcd, func(ctx context.Context, c *clientv3.Client) (*clientv3.GetResponse, error) { return c.Get(ctx, s.key) })
+	}
+	return err
 }
 
 // isOutgrown is outgrown for that region's etcd. One that has handed the record on has had no part in the growth since.

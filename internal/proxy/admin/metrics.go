@@ -168,7 +168,7 @@ var clusterMetrics = []metric[control.Status]{
 	perNode("node_readable", "1 for a standby that may serve reads.", func(s *control.Status, n control.NodeStatus) float64 { return flag(n.Readable && n.Name != s.Primary) }),
 	{"node_promotable", "node", "1 for a standby that has passed its agent's check of what a promotion needs.", func(s *control.Status, e emit) {
 		for _, n := range s.Nodes {
-			if n.Promotable != nil {
+			if n.Promotable != nil && !s.IsFar(n) { // which is no help to a failover
 				e(flag(*n.Promotable), n.Name)
 			}
 		}

@@ -5,7 +5,7 @@ package cluster
 // by the usual change of voters. It then counts in no quorum and wins no election.
 
 // excused reports whether no promotion can need this node's log.
-func (n *Node) excused() bool { return !n.record.Votes(n.name()) }
+func (n *Node) excused() bool { return !n.record.Votes(n.name()) && !n.record.MovesTo(n.name()) }
 
 // mayRebuild is false for a server that would lose its delay by it, which only an operator can want.
 func (n *Node) mayRebuild(why string) bool {

@@ -72,7 +72,7 @@ func (n *Node) offerVote() {
 
 func (n *Node) onVote(from string, vote *Vote) {
 	e := n.election
-	if !e.record.Votes(from) || from == e.fetcher && vote.Standing == Absent { // its first vote stands meanwhile
+	if asked := from == n.watch.prefer && e.record.MovesTo(from); !e.record.Votes(from) && !asked || from == e.fetcher && vote.Standing == Absent { // its first vote stands meanwhile
 		return
 	}
 	if !e.record.ranks(vote.Holds, n.promised-1) {
@@ -138,7 +138,7 @@ func (n *Node) elect() {
 		case vote.System != "":
 			candidates = append(candidates, member.Name)
 		case member.Name == n.watch.prefer:
-			grace = preferredGrace
+			grace = n.farPatience(member.Name, preferredGrace)
 		case member.Name == n.successor:
 			grace = max(grace, successorGrace)
 		case heard && vote.Standing == Absent && member.Name != e.record.Primary:

@@ -103,7 +103,7 @@ func (n *Node) noteHolding(s *standby, report Report, newer bool) {
 func (n *Node) leaveFor(name string) uint64 {
 	s := n.reign.standby(name)
 	plea := s.report.Plea
-	if plea.ID == 0 || s.holding.leave != 0 {
+	if plea.ID == 0 || s.holding.leave != 0 || n.record.Far(n.name()) { // a far winner is in no quorum of the record's yet
 		return s.holding.leave
 	}
 	needs := cmp.Or(plea.Ends, s.holding.pleaded.at.LSN)

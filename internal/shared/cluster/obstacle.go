@@ -29,7 +29,7 @@ func (n *Node) obstacle() string {
 		return s.rehearsal.obstacle
 	case role != "standby":
 		return "it is " + role
-	case !n.record.Votes(n.name()):
+	case !n.record.Votes(n.name()) && (n.cfg.Self.NonVoter || !n.record.Far(n.name())): // a move could promote a far one
 		return "it has no vote"
 	case s.jammed:
 		return "a disk with its tables has stalled"

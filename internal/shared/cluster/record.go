@@ -63,6 +63,8 @@ type Record struct {
 	Readmitted []string `json:",omitempty"` // these were once removed
 
 	Failovers []Failover `json:",omitempty"`
+
+	Move Move `json:",omitzero"`
 }
 
 // Change edits a copy of the record and reports whether to store it. It may be

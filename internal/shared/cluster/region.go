@@ -45,6 +45,8 @@ func (r Record) votersUnder(winner string) []string {
 	switch {
 	case slices.Contains(r.Next, winner):
 		return r.Next
+	case r.MovesTo(winner):
+		return slices.DeleteFunc(slices.Clone(r.Move.Voters), func(name string) bool { return !r.MovesTo(name) })
 	case r.Epoch == 0: // every founder has been heard, and nothing has been committed
 		return slices.DeleteFunc(slices.Clone(r.Voters), func(name string) bool { return differ(r.placement(name).Region, r.placement(winner).Region) })
 	}

@@ -36,6 +36,7 @@ type reign struct {
 type standby struct {
 	report   Report
 	heard    time.Time
+	trip     time.Duration // of that heartbeat and its first answer
 	leaseEnd time.Time
 	streamed time.Time // when it last said that its server streams
 	catchUp  mark      // what report.Run must reach to be trusted
@@ -117,6 +118,9 @@ func (n *Node) onAck(from string, ack *Ack) {
 		s.catchUp, s.abreast = mark{after: n.now}, ack.Trusted
 	}
 	n.noteHolding(s, ack.Report, sent.After(s.heard))
+	if sent.After(s.heard) {
+		s.trip = n.since(sent)
+	}
 	s.report, s.heard = ack.Report, sent
 	n.noteProgress(from, s)
 	if ack.Streaming {
@@ -133,7 +137,12 @@ func (n *Node) leaseEnd(voterSets ...[]string) time.Time {
 }
 
 func (n *Node) lead() {
-	if n.serveNotice(); n.reign == nil {
+	if n.moveHangs() {
+		n.resign(n.name() + " could not commit in its region")
+	} else {
+		n.serveNotice()
+	}
+	if n.reign == nil {
 		n.watchLeader()
 		return
 	}
@@ -250,6 +259,7 @@ func (n *Node) open() {
 			}
 			rec.Claimed, rec.Epoch, rec.Primary, rec.System = failover.Epoch, failover.Epoch, failover.To, system
 			rec.Voters, rec.Next, rec.Unclaimed = voters, nil, nil
+			rec.noteOpening()
 			return true
 		})
 	}

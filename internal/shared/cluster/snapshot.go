@@ -40,6 +40,7 @@ type Snapshot struct {
 	Admitted     []string // the home's standbys that may serve reads
 	Afar         []string // the far region's that have caught up likewise
 	Lag          *Lag
+	FarTrip      time.Duration // the round trip to the far region, while that is heard
 	// Successor is the one of those that elections prefer, if any.
 	Successor string
 	// CanHandOver says that the standbys could elect a successor by themselves.
@@ -94,7 +95,7 @@ func (n *Node) Snapshot() Snapshot {
 		s.Successor = n.successor
 	}
 	s.CanHandOver, s.Resigning = n.canHandOver(), n.reign.notice != nil
-	s.Braking, s.Lag = n.reign.brake.delay > 0, n.lag()
+	s.Braking, s.Lag, s.FarTrip = n.reign.brake.delay > 0, n.lag(), n.farTrip()
 	return s
 }
 
@@ -135,7 +136,7 @@ func (n *Node) report() Report {
 	}
 	r.Rebuilding, r.Diverged, r.Fit, r.Uptime = s.doing(OpRebuild), n.diverged(), n.fit(), n.uptime()
 	r.Reaches, r.Empty, r.Closed, r.Plea = n.reaches(), s.state == blank || r.Rebuilding, s.closed(), s.plea
-	if n.reign == nil && !n.record.Far(n.name()) {
+	if n.reign == nil {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""
 	}

@@ -108,7 +108,7 @@ func (n *Node) helpFavourite(best string) {
 	e, name := n.election, n.favourite()
 	vote := e.votes[name]
 	if member, _ := n.record.Member(name); !member.Leaving && vote.Uptime > 0 && e.votes[best].Position.LSN-vote.Position.LSN <= fetchLimit {
-		n.askFetch(name, best, fetchPatience, 0)
+		n.askFetch(name, best, n.farPatience(name, fetchPatience), 0)
 	}
 }
 

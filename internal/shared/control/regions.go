@@ -2,9 +2,10 @@ package control
 
 // RegionStatus is the two regions within a Status.
 type RegionStatus struct {
-	Home string     `json:"home"`
-	Far  string     `json:"far"`
-	Lag  *RegionLag `json:"lag,omitempty"` // only the primary's agent knows it
+	Home   string     `json:"home"`
+	Far    string     `json:"far"`
+	Moving bool       `json:"moving,omitempty"` // the far region is to become the home
+	Lag    *RegionLag `json:"lag,omitempty"`    // only the primary's agent knows it
 }
 
 // RegionLag is a cluster.Lag.
