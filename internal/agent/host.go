@@ -52,8 +52,11 @@ func (p *published) record(ctx context.Context) (cluster.Record, error) {
 }
 
 func (a *Agent) peerServers() (addrs []string) {
+	isNear := func(m cluster.Member) bool { return m.Region == a.rules.Self.Region }
 	byName := func(m, other cluster.Member) int { return cmp.Compare(m.Name, other.Name) } // as a tied election goes
-	for _, m := range slices.SortedFunc(slices.Values(a.published.snapshot().Record.Members), byName) {
+	members := slices.SortedFunc(slices.Values(a.published.snapshot().Record.Members), byName)
+	near := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return !isNear(m) })
+	for _, m := range append(slices.DeleteFunc(members, isNear), near...) { // a rebuild prefers the last
 		if m.Name != a.cfg.Name {
 			addrs = append(addrs, a.cfg.route(m.SQLAddr))
 		}

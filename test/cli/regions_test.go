@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holdfast/internal/shared/config"
@@ -28,7 +29,7 @@ func awaitRegions(t *testing.T, c *testkit.Cluster, what string, ok func(control
 	})
 }
 
-func stopNodes(t *testing.T, c *testkit.Cluster, names ...string) (start func()) {
+func stopNodes(t *testing.T, c *testkit.Cluster, names ...string) (restart func()) {
 	for _, name := range names {
 		testkit.Must(t, c.Hold(name))
 		testkit.Must(t, c.Kill(name))
@@ -37,6 +38,46 @@ func stopNodes(t *testing.T, c *testkit.Cluster, names ...string) (start func())
 		for _, name := range names {
 			testkit.Must(t, c.Release(name))
 		}
+	}
+}
+
+func TestTheHomeMovesWithItsSessions(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t)
+	file, session := c.ConfigPath("db1"), testkit.Connect(t, c.DSN(0))
+	write := func() {
+		_, err := session.Exec(testkit.Context(t), "insert into t values (current_setting('app.n')::int)")
+		testkit.Must(t, err)
+	}
+	_, err := session.Exec(testkit.Context(t), "set app.n = 1; create table t (n int)")
+	testkit.Must(t, err)
+	expect(t, 1, `no region "region3"`, "switchover", "--config", file, "--region", "region3")
+	expect(t, 0, "region1 is the home already", "switchover", "--config", file, "--region", "region1")
+
+	restart := stopNodes(t, c, "db6")
+	awaitRegions(t, c, "db6 is missed", func(s control.Status) bool { return s.Nodes[5].Role == "down" })
+	expect(t, 1, "the home is still region1: region region2 needs 3 nodes", "switchover", "--config", file, "--region", "region2", "--timeout", "1s")
+
+	// The move outlives both its command and the primary that was asked.
+	command := start(t, "switchover", "--config", file, "--region", "region2", "--timeout", "5m")
+	awaitRegions(t, c, "the move is wanted", func(s control.Status) bool { return s.Regions.Moving })
+	command.stop(syscall.SIGKILL)
+	c.KillPrimary(t)
+	write()
+	restart()
+	awaitRegions(t, c, "the home moves", func(s control.Status) bool { return s.Regions.Home == "region2" && !s.Regions.Moving })
+	write()
+
+	// The new home fails over with its own etcd alone.
+	c.Healthy(t)
+	restart = stopNodes(t, c, "db1", "db2", "db3")
+	c.KillPrimary(t)
+	write()
+	restart()
+	c.Healthy(t)
+	expect(t, 0, "region1 is the home, and db1 is the primary", "switchover", "--config", file, "--region", "region1")
+	if write(); number(t, c.DSN(1), "select sum(n) from t") != 4 {
+		t.Error("a write is lost, or has run twice")
 	}
 }
 
@@ -54,7 +95,7 @@ func TestAFarRegionFollowsAndHoldsUpNothing(t *testing.T) {
 	awaitRegions(t, c, "the far region has everything", func(s control.Status) bool { return s.Regions.Lag.Bytes == 0 && !s.Regions.Lag.AtLeast })
 
 	// With half of the nodes gone, the home commits and still has its etcd.
-	start := stopNodes(t, c, "db4", "db5", "db6")
+	restart := stopNodes(t, c, "db4", "db5", "db6")
 	execute(t, c.DSN(0), "insert into t select generate_series(1, 10000)")
 	awaitRegions(t, c, "the lag shows", func(s control.Status) bool { return s.Regions.Lag.Bytes > 100_000 && s.Regions.Lag.Seconds > 1 })
 	testkit.Eventually(t, "the metrics have it", func() error {
@@ -71,7 +112,7 @@ func TestAFarRegionFollowsAndHoldsUpNothing(t *testing.T) {
 
 	rewrite(t, c.ConfigPath("db4"), dir+"/moved.toml", func(f *config.File) { f.Nodes[3].Region = "region1" })
 	expect(t, 1, "db4 is in region region2, and cannot leave it", "agent", "--config", dir+"/moved.toml")
-	start()
+	restart()
 	c.Healthy(t)
 	awaitRegions(t, c, "it has caught up after the loss of "+old, func(s control.Status) bool { return s.Regions.Lag.Bytes == 0 && s.Regions.Home == "region1" })
 }
