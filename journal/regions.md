@@ -25,6 +25,24 @@ The price is that a member's region must never change, or an edit of one file wo
 
 Before the first epoch there is no home, so the region whose name sorts first is in charge. All founders vote in the first election, as before, so a region that comes back empty cannot found a second cluster.
 
+## A planned move
+
+| Option | Verdict |
+|---|---|
+| All vote, switch over, the old region stops voting | By hand it took 26 to 30 s, met needless failovers, and needed longer timers. Commits and leases cross the link meanwhile, and a cut then stops both regions |
+| Name the far voters as `Next`, and let the election choose a set | No new rule. But the lease and the election need both regions, so a cut after the primary has stepped down stops the old home too. Argued only |
+| **A far candidate in the old voters' election** | Chosen. No commit rests on the far nodes before the epoch opens, so their quorum need not be asked. The command takes 1.2 to 2.1 s with the default timers |
+
+It needs four guards. A far node claims no epoch, and is a candidate only when a switchover names it, so a failover stays at home. A far winner gives no leave to rebuild before it opens, since it is in none of the record's quorums.
+And one that cannot commit in its region resigns after 6 s.
+
+Waits in ten moves at 80 ms: up to 1.4 s on the new home's proxy, and 2.4 to 3.2 s on the old home's, against an aim of 2 s. That proxy has its lease about 1 s after the old primary's last answer.
+The rest is cold backends: a login takes about eight round trips, and the slowest requests were reads that waited for the new standbys' first backends.
+
+[Naming the far node as successor](../experiments/regions/warm-successor.patch) 3 s ahead, so that proxies open backends there, gave 2.4, 2.9 and 2.9 s. The reserve opens one backend at a time, and none on the other far standbys. It was left out.
+
+A former primary first rewound from a standby across the link, which took 43 s for 15 MiB. It now prefers its own region's.
+
 ## Reads
 
 Far standbys serve none. A proxy that knows no better would send a home client's read over the link whenever the cluster is idle, and a cut would then cost that client.
