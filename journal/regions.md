@@ -41,7 +41,7 @@ The rest is cold backends: a login takes about eight round trips, and the slowes
 
 [Naming the far node as successor](../experiments/regions/warm-successor.patch) 3 s ahead, so that proxies open backends there, gave 2.4, 2.9 and 2.9 s. The reserve opens one backend at a time, and none on the other far standbys. It was left out.
 
-A former primary first rewound from a standby across the link, which took 43 s for 15 MiB. It now prefers its own region's.
+A former primary first rewound from a standby across the link, which took 43 s for 15 MiB. It now prefers its own region's, and the primary to any across the link.
 
 ## Reads
 

@@ -100,6 +100,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 		r.Err = a.engine.Follow(ctx, op.Upstream)
 		a.control.ReleasePlaces()
 	case cluster.OpRebuild:
+		op.Upstream.Distant = a.serversBeyond(op.Upstream.Name)
 		r.Err = a.engine.Rebuild(ctx, op.Upstream)
 	}
 	r.Instance = a.engine.Instance()

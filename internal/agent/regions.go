@@ -57,6 +57,20 @@ func (c Config) checkRegions(r cluster.Record, etcdDir string) error {
 	return nil
 }
 
+// serversBeyond lists those of the other region, if that primary is in this node's.
+func (a *Agent) serversBeyond(primary string) (addrs []string) {
+	record := a.published.snapshot().Record
+	if leader, _ := record.Member(primary); leader.Region != a.rules.Self.Region {
+		return nil
+	}
+	for _, m := range record.Members {
+		if m.Region != a.rules.Self.Region {
+			addrs = append(addrs, a.cfg.route(m.SQLAddr))
+		}
+	}
+	return addrs
+}
+
 // regionStatus is nil in a cluster that has only a home.
 func regionStatus(s *cluster.Snapshot) *control.RegionStatus {
 	far := s.Record.FarRegion()

@@ -182,7 +182,9 @@ func (s *Server) standbySources(ctx context.Context, upstream cluster.Upstream) 
 	if slices.Reverse(addrs); upstream.SuccessorAddr != "" {
 		addrs = append(addrs, upstream.SuccessorAddr)
 	}
-	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return slices.Contains(s.failedSources, addr) })
+	addrs = slices.DeleteFunc(addrs, func(addr string) bool {
+		return slices.Contains(s.failedSources, addr) || slices.Contains(upstream.Distant, addr)
+	})
 	for {
 		if found, late := s.probe(ctx, addrs, upstream); len(found) > 0 || !late || wait.Sleep(ctx, probePause) != nil {
 			return found

@@ -113,6 +113,8 @@ type Upstream struct {
 	History History // ends with Epoch
 	// SuccessorAddr is for a rebuild, which spares that standby's server if another will do.
 	SuccessorAddr string `json:"-"`
+	// Distant are the servers that a rebuild does not read from, since this primary is nearer.
+	Distant []string `json:"-"`
 	// Keep is for a rebuild too: the old database must outlast it, unless the new one becomes whole.
 	// With IfRoom that only spares the cluster a wait, since a majority without this node has every commit.
 	Keep, IfRoom bool `json:"-"`
