@@ -141,7 +141,7 @@ var lookalikes = []generating{
 	{name: "an inner name", admin: "insert into child (parent) values (1)", holds: "select id <> 1 from doc", before: []string{"Query " + addDoc + "select (select id from child) from x"}},
 	{name: "a column named like the row", admin: "create view named as select '(1000,)'::text x", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select x from x, named"}},
 	{name: "a merged column", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select id from x right join (select 1000 id) y using (id)"}},
-	{name: "a text that can be cut in two ways", refused: replay.RepliesDiffer, before: []string{"Query " + addDoc + "select id::text || length(v) from x"}},
+	{name: "a text that can be cut in two ways", refused: replay.RepliesDiffer, before: []string{"Query " + addDoc + "select id::text || left('5', 2 - length(id::text)) from x"}},
 	{name: "a text that is cut short", admin: "alter sequence doc_id_seq restart 1234567", holds: "select id > 1234567 from doc", before: []string{"Query " + addDoc + "select lpad(id::text, 2, '0') from x"}},
 	{name: "a user's function", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select array_to_json(id) from x"},
 		admin: "create function array_to_json(int8) returns json language sql as $$ select '1000'::json $$"},
