@@ -10,25 +10,36 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// awaitsDelegate comes ahead of each of the client's messages. If it returns true, the session is waiting for
-// a replica, or has had its answer to the request that begins here.
-func (s *Session) awaitsDelegate(msg []byte) bool {
+// awaitsDelegate comes ahead of an extended message, and of a Query's first statement. If it returns true, the session
+// is waiting for its locks or for a replica, or has had its answer to the request that begins here.
+func (s *Session) awaitsDelegate() bool {
 	w, reads := s.w, &s.w.reads
-	if !reads.HasRead() {
+	if !w.HasBlock() {
 		return false
 	}
 	if d := w.delegate; d != nil && d.Asked() {
 		return d.answer()
 	}
-	if !reads.Considers(msg[0], w.Pos()) || !s.mayDelegate() {
+	pos := w.Pos() - len(w.Script.Message())
+	if !reads.Considers(pos) {
 		return false
 	}
-	reads.Decided(w.Pos())
-	read, is := s.singleRead()
-	if !is || !reads.Covers(read.query) || s.class.undelegated.Has(read.query, s.r.now) {
-		return false
+	read, st := singleRead{}, (*effects.Statement)(nil)
+	if s.mayDelegate() {
+		read, st = s.singleRead()
 	}
-	s.delegate(read)
+	switch {
+	case st == nil || s.class.undelegated.Has(read.query, s.r.now) || s.class.habits.SoonWrites(reads, read.query):
+		reads.Decided(pos)
+		return false
+	case !reads.Covers(st) || reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)) && !reads.Locks(pos):
+		s.lockFor(read, pos)
+	case w.out.Unproven():
+		s.awaitProof()
+	default:
+		reads.Decided(pos)
+		s.delegate(read)
+	}
 	return true
 }
 
@@ -36,17 +47,56 @@ func (s *Session) awaitsDelegate(msg []byte) bool {
 func (s *Session) mayDelegate() bool {
 	r, w := s.r, s.w
 	switch {
-	case !r.cfg.ReplicaReads || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
+	case !r.delegates.crowd.Large() && !r.cfg.AlwaysDelegates, !r.cfg.ReplicaReads || r.view.Share < 2 || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
 	case s.class.Replicas.Waiting() > s.class.Replicas.Open()*r.cfg.StackDepth: // the blocks must end, for their backends to move there
 	case w.Status() != wire.InBlock || w.backendBlock != block.AsClients || w.flight.Open() || w.flight.Pending() > 0 || w.out.Len() > 0 || w.cancelled():
-	case w.snapshot || s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault):
+	case w.snapshot || w.OpenedBy().Effects.Isolation == effects.Snapshot || s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault):
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
-	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any():
+	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any() || s.class.db.Analyzer().Builtin():
 	default:
-		return s.namesMeanTheSame() && w.reads.Away(r.now) < blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout))
+		return s.namesMeanTheSame()
 	}
 	return false
 }
+
+// lockFor has the block's backend begin it, if it has not, and lock a read's tables. The read is looked at again once that is done.
+func (s *Session) lockFor(read singleRead, pos int) {
+	w, q := s.w, read.query
+	if read.Bind != nil {
+		w.judgement.LookUp(read.text())
+	}
+	w.reads.Locking(pos)
+	if !s.enter(q, q.Statements, notYetBound) {
+		return
+	}
+	w.reads.Lock(&q.Statements[0], s.class.db.Changes())
+	w.reads.Sent(s.r.now)
+	w.parsedQuery()
+	s.backend.statements.LoseUnnamed()
+	s.send(s.r.scratch.Keep(blockread.AppendLock(s.r.scratch.Empty(), &q.Statements[0])), exchange.Support).readAs(exchange.TablesLocked)
+	s.endSegment()
+}
+
+// gotLocked follows that. Whoever had those tables may have committed without waiting for its log, and no replica need show that yet.
+func (s *Session) gotLocked() {
+	if frontier := &s.r.frontier; frontier.Holds(s.r.now) {
+		s.w.out.Doubt(frontier.LazyTicket())
+	}
+	s.seen.SawPrimary(&s.r.frontier)
+}
+
+// noteInBlock follows statements that the session's own backend is being sent.
+func (s *Session) noteInBlock(stmts []effects.Statement) {
+	if w := s.w; w.HasBlock() {
+		w.reads.Note(w.query, stmts, s.class.db.Changes())
+		w.reads.Sent(s.r.now)
+	} else {
+		w.reads.Stop()
+	}
+}
+
+// onlyLocks reports whether all that the session is about to send is for a read's locks. Its client is told nothing of that but an error.
+func (w *work) onlyLocks() bool { return w.reads.Locks(w.Pos() - len(w.Script.Message())) }
 
 // namesMeanTheSame reports whether the catalog is as it was at the block's first read, and no change is on its way.
 func (s *Session) namesMeanTheSame() bool {
@@ -61,21 +111,29 @@ type singleRead struct {
 	st    *session.Statement // that it binds, unless it parses the unnamed one
 }
 
-// singleRead returns the request at the cursor, if it has all come and is one.
-func (s *Session) singleRead() (read singleRead, is bool) {
-	switch read.Request = blockread.Parse(s.w.unread()); {
-	case read.Text != nil && read.Bind == nil:
-		read.query = s.quick(read.Text)
-		return read, s.w.portals.Unnamed().Statement == nil // which a Query would have to drop
-	case read.Text != nil:
-		s.w.steering.NoteTypes(read.Types)
-		read.query = s.quick(read.Text)
-	case len(read.Name) > 0:
-		if st := s.statements.Get(read.Name); st != nil && !st.SQL && st.Shape != 0 && s.stillHolds(st) {
-			read.st, read.query = st, st.Query
-		}
+func (read *singleRead) text() []byte {
+	if read.st != nil {
+		return read.st.Written()
 	}
-	return read, read.Single
+	return read.Text
+}
+
+// singleRead returns the request at the cursor and its statement, if it has all come and is one that a replica can answer.
+func (s *Session) singleRead() (read singleRead, st *effects.Statement) {
+	w := s.w
+	if c := &w.Script; c.Active() {
+		read.Request, read.query = blockread.Parse(c.Message()), c.Query()
+		read.Single = read.Single && w.portals.Unnamed().Statement == nil // which a Query would have to drop
+	} else if read.Request = blockread.Parse(w.unread()); read.Single && read.Text != nil {
+		w.steering.NoteTypes(read.Types)
+		read.query = s.quick(read.Text)
+	} else if named := s.statements.Get(read.Name); len(read.Name) > 0 && named != nil && !named.SQL && named.Shape != 0 && s.stillHolds(named) {
+		read.st, read.query = named, named.Query
+	}
+	if st = blockread.Detachable(read.query); st == nil || !read.Single || !blockread.Lockable(st) {
+		return read, nil
+	}
+	return read, st
 }
 
 // bindAgain gives the block's backend the portal that a replica has run, for a client that comes back to describe it.

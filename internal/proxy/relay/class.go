@@ -27,6 +27,7 @@ type class struct {
 	reuse       reuse.Class
 	sets        settings.Shared
 	undelegated blockread.Bans
+	habits      blockread.Habits
 
 	Identity
 	*pool.Class

@@ -2,11 +2,11 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/flow"
-	"holdfast/internal/proxy/relay/script"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -25,6 +25,7 @@ type delegate struct {
 type delegates struct {
 	list []*delegate
 	blockread.Errands
+	crowd blockread.Crowd
 }
 
 // delegate parks the session until a replica has answered its read, or none will.
@@ -51,6 +52,18 @@ func (s *Session) delegate(read singleRead) {
 	own.activate()
 	own.w.journal.Take(read.Whole, true)
 	own.wake()
+}
+
+// countCrowd samples how many clients are waiting.
+func (r *Relay) countCrowd(elapsed time.Duration) {
+	const plenty = 64
+	waiting := 0
+	for i := 0; i < len(r.active) && waiting < plenty; i++ {
+		if s := r.active[i]; s.w.wait != flow.ForInput && s.isClients() {
+			waiting++
+		}
+	}
+	r.delegates.crowd.Sample(waiting, elapsed)
 }
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.
@@ -101,16 +114,15 @@ func (d *delegate) answer() bool {
 	}
 	s.seen.SawThrough(&d.session.seen)
 	s.r.counters.BlockReads++
+	w.reads.Note(read.query, read.query.Statements, s.class.db.Changes())
+	w.displacement.NoteReply(read.query.Statements)
 	w.values.Skip()
 	w.out.Add(reply)
-	if !w.journal.Verifying() {
-		s.carried.NoteMessage(wire.Execute, w.Skips())
-	}
 	if read.Bind == nil {
-		s.w.StartScript(script.Of(read.Whole))
 		w.Script.Stop()
 		return true
 	}
+	s.carried.NoteMessage(wire.Execute, w.Skips())
 	if read.st == nil {
 		read.st = d.session.statements.Get(nil)
 		s.statements.Put("", read.st)

@@ -45,7 +45,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		return false
 	}
 	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
-	if w.delegate != nil && !s.take(s.checkVisible()) || !s.take(s.askDoubts(stmts, bind)) {
+	if (w.delegate != nil || w.reads.Detached()) && !s.take(s.checkVisible()) || !s.take(s.askDoubts(stmts, bind)) {
 		return false
 	}
 	s.noteReads(stmts, bind)
@@ -63,7 +63,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !s.backend.login.Exact() && !s.take(s.backend.login.CheckDefaults(s.outline(), stmts, bind)) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind)) {
 		return false
 	}
-	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold); !w.journal.Verifying() {
+	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold || w.onlyLocks()); !w.journal.Verifying() {
 		w.clock.EndWait()
 	}
 	if !w.started {

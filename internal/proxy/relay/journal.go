@@ -70,6 +70,7 @@ func (s *Session) endJournal() {
 	if w.values.Differs() {
 		s.seqHome = nil // so that the backend's are cleared before it uses any
 	}
+	s.class.habits.Learn(&w.reads)
 	s.foreseeChanges()
 	s.keepMade()
 	s.locks.TransactionOver(s.pin != 0)

@@ -16,7 +16,7 @@ func (s *Session) note(stmts []effects.Statement) {
 	if c := &w.Script; c.Active() && c.Message()[0] == wire.Query {
 		s.noteSample(c.Query(), nil, nil)
 	}
-	s.w.reads.Note(stmts, s.w.HasBlock() && s.r.cfg.BlockReads, s.class.db.Changes(), s.r.now)
+	s.noteInBlock(stmts)
 	for i := range stmts {
 		st := &stmts[i]
 		flags := st.Flags
@@ -57,6 +57,9 @@ func (s *Session) note(stmts []effects.Statement) {
 		s.listUnreplayable(cause)
 	}
 }
+
+// parsedQuery follows a Parse of the proxy's that stands for a query of the client's.
+func (w *work) parsedQuery() { w.executed, w.snapshotTaken = true, true }
 
 // unseen reports whether a statement may use objects that its analysis knows nothing of.
 func (s *Session) unseen(st *effects.Statement) bool {

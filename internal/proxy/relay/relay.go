@@ -318,6 +318,7 @@ func (r *Relay) sweep(elapsed time.Duration) {
 		r.abandonSilentPrimary()
 	}
 	r.usage.BeginSweep()
+	r.countCrowd(elapsed)
 	for i := len(r.active) - 1; i >= 0; i-- {
 		if i < len(r.active) {
 			s := r.active[i]

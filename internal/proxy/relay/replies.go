@@ -87,6 +87,9 @@ func (s *Session) read(e *expect, msg []byte) {
 		return
 	} else if e.reads == exchange.RequestEnded && kind == wire.CloseComplete {
 		s.w.requestEnded(wire.InBlock)
+	} else if e.reads == exchange.TablesLocked {
+		s.gotLocked()
+		return
 	} else if kind != wire.DataRow {
 		return
 	}

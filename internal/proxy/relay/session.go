@@ -316,7 +316,7 @@ func (s *Session) handle(msg []byte) {
 		if s.request.Begin(); w.clock.Began() == 0 && !w.journal.Verifying() {
 			s.timing().Begin(len(w.unread()))
 		}
-		if s.awaitsDelegate(msg) {
+		if (kind == wire.Parse || kind == wire.Bind) && s.awaitsDelegate() {
 			return
 		}
 		if frontend.IsScript(kind) || kind == wire.Flush || !s.raisesLoss(kind) {

@@ -27,7 +27,7 @@ func (s *Session) runScript() {
 		s.endScript()
 	case c.Malformed() != nil:
 		s.refuse(c.Malformed())
-	case c.Next() == 0 && (!s.joinsPipeline() || !joinsExecuted(s)):
+	case c.Next() == 0 && (s.awaitsDelegate() || !s.joinsPipeline() || !joinsExecuted(s)):
 	case len(c.Query().Statements) == 0 && c.Next() == 0:
 		if s.caughtUp() {
 			c.RunTo(1)

@@ -1,8 +1,8 @@
 // Package blockread decides which reads within a transaction block a replica may answer, and whether its answer is taken.
 //
-// A transaction block runs on the primary, which keeps its start time and its locks. But under read committed each statement
-// has a snapshot of its own. So while a block has only read, a replica can answer a read of tables that the block has locked already.
-// The relay has a session of its own do that. See journal/block-reads.md.
+// A block has a backend on the primary, which keeps its start time and its locks. But under read committed each statement
+// has a snapshot of its own. So while a block has only read, that backend need only lock a read's tables, and a replica can answer it.
+// The relay has a session of its own ask the replica. See journal/block-reads.md.
 package blockread
 
 import (
@@ -11,12 +11,12 @@ import (
 
 	"holdfast/internal/proxy/relay/bounded"
 	"holdfast/internal/shared/effects"
-	"holdfast/internal/shared/wire"
 )
 
 const (
 	longestDelegated = 250 * time.Millisecond // after which the primary runs the read
 	LongestAway      = time.Second            // for which the block's own backend is left idle
+	mostTables       = 64                     // that a block is followed through
 	shapeBan         = 10 * time.Second       // for which a read stays on the primary once it has failed on a replica
 )
 
@@ -25,51 +25,81 @@ type Block struct {
 	locked  []string // the tables, as in effects.Statement
 	over    bool     // it has done more
 	changes uint64   // of the catalog, at its first read
+	opener  uint64   // the shape of that
+	count   int      // of its reads
 
-	ranAt   time.Duration // when its own backend was last sent a statement
-	decided int           // the place in the input of the last request that was looked at, plus one
+	ranAt   time.Duration // when its own backend was last sent anything
+	decided int           // the place in the input of the last request that was left to that, plus one
+	locking int           // the same, of the last for which it was asked for locks
 }
 
-// Note follows statements that are being sent to the block's backend. allowed is false outside a block, or if the settings forbid this.
-func (reads *Block) Note(stmts []effects.Statement, allowed bool, changes uint64, now time.Duration) {
-	const mostTables = 64
-	reads.ranAt, reads.over = now, reads.over || !allowed
+// Note follows statements that are being sent to the block's backend, or answered by a replica. q is nil if it is not known.
+func (reads *Block) Note(q *effects.Query, stmts []effects.Statement, changes uint64) {
 	for i := 0; i < len(stmts) && !reads.over; i++ {
 		st := &stmts[i]
-		if reads.over = !effects.ProvenRead(st) || st.RunsCode || st.SetsAny; reads.locked == nil {
-			reads.locked, reads.changes = slices.Clip(st.Tables), changes
+		if reads.over = !effects.ProvenRead(st) || st.RunsCode || st.SetsAny; reads.over {
+			return
 		}
-		for _, table := range st.Tables {
-			if len(reads.locked) < mostTables && !slices.Contains(reads.locked, table) {
-				reads.locked = append(reads.locked, table)
-			}
+		if reads.count++; reads.count == 1 && q != nil {
+			reads.opener = q.ShapeID
+		}
+		reads.Lock(st, changes)
+	}
+}
+
+// Stop follows a statement outside a block, which a BEGIN may yet make part of one.
+func (reads *Block) Stop() { reads.over = true }
+
+// Lock follows a statement whose tables the block's backend is locking.
+func (reads *Block) Lock(st *effects.Statement, changes uint64) {
+	if reads.locked == nil {
+		reads.locked, reads.changes = slices.Clip(st.Tables), changes
+		return
+	}
+	for _, table := range st.Tables {
+		if reads.over = reads.over || len(reads.locked) >= mostTables; !reads.over && !slices.Contains(reads.locked, table) {
+			reads.locked = append(reads.locked, table)
 		}
 	}
 }
 
-// HasRead reports whether the block has locked any table by a read.
-func (reads *Block) HasRead() bool { return reads.locked != nil }
+// Locking comes before the block's backend is asked for the locks of the request at that place in the input.
+func (reads *Block) Locking(pos int) { reads.locking = pos + 1 }
 
-// Considers reports whether a message of that kind, at that place in the input, may begin a read that has yet to be looked at.
-func (reads *Block) Considers(kind byte, pos int) bool {
-	return !reads.over && reads.decided != pos+1 && (kind == wire.Query || kind == wire.Parse || kind == wire.Bind)
-}
+// Locks reports whether the request at that place is such a one, and has yet to be left to that backend or to a replica.
+func (reads *Block) Locks(pos int) bool { return reads.locking == pos+1 && reads.Considers(pos) }
 
-// Decided says that it has been.
+// Detached reports whether it has ever been.
+func (reads *Block) Detached() bool { return reads.locking != 0 }
+
+// Sent follows anything that the block's backend is given for a statement.
+func (reads *Block) Sent(now time.Duration) { reads.ranAt = now }
+
+// Considers reports whether a request at that place in the input may be a read that has yet to be looked at.
+func (reads *Block) Considers(pos int) bool { return !reads.over && reads.decided != pos+1 }
+
+// Decided says that it runs on the block's backend.
 func (reads *Block) Decided(pos int) { reads.decided = pos + 1 }
 
 // Away returns for how long that has been sent nothing.
 func (reads *Block) Away(now time.Duration) time.Duration { return now - reads.ranAt }
 
 // SameCatalog takes the count of its changes, and reports whether there has been none since the block's first read.
-func (reads *Block) SameCatalog(changes uint64) bool { return changes == reads.changes }
+func (reads *Block) SameCatalog(changes uint64) bool {
+	return reads.locked == nil || changes == reads.changes
+}
 
-// Covers reports whether the block has all the locks that a read would take.
-func (reads *Block) Covers(q *effects.Query) bool {
+// Detachable returns the one statement of a query, if it needs only a snapshot and the locks on its tables.
+func Detachable(q *effects.Query) *effects.Statement {
 	if q == nil || len(q.Statements) != 1 || !q.Statements[0].Detachable {
-		return false
+		return nil
 	}
-	return !slices.ContainsFunc(q.Statements[0].Tables, func(table string) bool { return !slices.Contains(reads.locked, table) })
+	return &q.Statements[0]
+}
+
+// Covers reports whether the block has all the locks that such a statement would take.
+func (reads *Block) Covers(st *effects.Statement) bool {
+	return !slices.ContainsFunc(st.Tables, func(table string) bool { return !slices.Contains(reads.locked, table) })
 }
 
 // WithinIdleTimeout cuts a time for which the server takes the session to be idle, though it is not. limit is its timeout for that, or zero.

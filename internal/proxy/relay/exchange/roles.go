@@ -52,6 +52,7 @@ const (
 	PortalClosed
 	StatementClosed
 	BlockOpened
+	TablesLocked
 	Refusal // its error stands for the attempt's refusal
 	MarkerBound
 	MarkerWritten
