@@ -43,7 +43,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 			Proxy:        control.ProxyNumber(p.admin.Name()),
 			AuthorKey:    p.credential.AuthorKey(),
 			Zone:         c.Zone,
-			ReplicaReads: c.ReplicaReads, RetakeUnprovenLocks: c.RetakeUnprovenLocks, SessionConsistency: c.Consistency == "session",
+			ReplicaReads: c.ReplicaReads, AlwaysDelegates: c.BlockReads, RetakeUnprovenLocks: c.RetakeUnprovenLocks, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),
 			Hold: hold, QueueTimeout: limits.QueueTimeout.Duration,
 			MaxClients: limits.Clients, MaxMessage: limits.Message.Bytes,

@@ -29,7 +29,7 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 		away := func(t *testing.T, begin, step string) (replies pgtest.Replies) {
 			t.Helper()
 			testkit.Eventually(t, "a replica to answer "+step, func() (err error) {
-				client.Exec(t, "rollback", begin, count)
+				client.Exec(t, "rollback", begin)
 				before := metric(t, cluster, "holdfast_block_reads_total")
 				if replies, err = client.Must(step); err == nil && metric(t, cluster, "holdfast_block_reads_total") == before {
 					return errors.New("the primary did")
@@ -55,9 +55,11 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 					"Query select 1 / n from t", "Query select nothing from t", "Call q 1 | Sync | Call q 2 | Sync", "Bind - q 1 | Execute - 1 | Sync",
 					"Query set local timezone = 'UTC' | Call q 1 | Sync", "Query select set_config('timezone', 'UTC', true) | Call q 1 | Sync",
 					"Query insert into t values (30) | Call q 30 | Sync",
+					"Query set transaction isolation level serializable", "Query begin isolation level repeatable read", "Query set transaction read only",
+					"Query savepoint a | Query select from u | Query rollback to a | Call q 1 | Sync", "Query commit and chain | Call q 1 | Sync",
 				} {
 					got := away(t, "begin", read)
-					direct.Exec(t, "rollback", "begin", count)
+					direct.Exec(t, "rollback", "begin")
 					want, err := direct.Must(read)
 					if testkit.Must(t, err); got.String() != want.String() {
 						t.Fatalf("%s\ngave\n%s\nand not\n%s", read, got, want)
@@ -66,6 +68,27 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 				}
 			}
 			same(t, "Query rollback")
+		})
+		t.Run("errors", func(t *testing.T) {
+			locker := pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+			client.Exec(t, "create schema aside create table hidden (n int)", "create role clerk", "grant select (n) on t to clerk")
+			locker.Exec(t, "begin; lock u")
+			for _, step := range []string{
+				"Query select 'é', u.n from t, u", "Run select u.n from t join public.u using (n) where n = $1 <- 1 | Sync",
+				"Query select hidden.n from t, hidden", "Query select from aside.hidden", "Query select n from t", "Query select word from t",
+			} {
+				var replies [2]pgtest.Replies
+				for i, c := range []*pgtest.Client{client, direct} {
+					c.Exec(t, "rollback", "set role clerk", "set lock_timeout = 50", "begin")
+					var err error
+					replies[i], err = c.Do(step + " | Query select 1 | Query rollback | Query reset role | Query reset lock_timeout")
+					testkit.Must(t, err)
+				}
+				if replies[0].String() != replies[1].String() {
+					t.Errorf("%s\ngave\n%s\nand not\n%s", step, replies[0], replies[1])
+				}
+			}
+			locker.Exec(t, "rollback")
 		})
 		t.Run("time", func(t *testing.T) {
 			away(t, "begin read only", "Query "+count)
@@ -116,7 +139,7 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 			other.Exec(t, "create temp table u ()")
 			for range 20 {
 				away(t, "begin", "Query "+count)
-				other.Exec(t, "begin", "select from u")
+				other.Exec(t, "begin")
 				wantRows(t, other, "Query select count(*) from u | Query rollback", "0")
 			}
 		})

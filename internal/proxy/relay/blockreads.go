@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"strconv"
+
 	"holdfast/internal/proxy/relay/block"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/exchange"
@@ -29,7 +31,7 @@ func (s *Session) awaitsDelegate() bool {
 		read, st = s.singleRead()
 	}
 	switch {
-	case st == nil || s.class.undelegated.Has(read.query, s.r.now) || s.class.habits.SoonWrites(reads, read.query):
+	case st == nil || s.class.undelegated.Has(read.query, s.r.now) || s.class.habits.SoonWrites(reads, read.query) && !s.r.cfg.AlwaysDelegates:
 		reads.Decided(pos)
 		return false
 	case !reads.Covers(st) || reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)) && !reads.Locks(pos):
@@ -77,7 +79,16 @@ func (s *Session) lockFor(read singleRead, pos int) {
 	s.endSegment()
 }
 
-// gotLocked follows that. Whoever had those tables may have committed without waiting for its log, and no replica need show that yet.
+// placeLockError gives an error of that the position in the client's text. Its request is still at the cursor.
+func (s *Session) placeLockError(msg []byte, position int) []byte {
+	read, st := s.singleRead()
+	if st == nil {
+		return msg
+	}
+	return wire.ReplaceField(msg, 'P', strconv.Itoa(effects.PositionOfTable(read.text(), blockread.TableAt(st, position))))
+}
+
+// gotLocked follows its success. Whoever had those tables may have committed without waiting for its log, and no replica need show that yet.
 func (s *Session) gotLocked() {
 	if frontier := &s.r.frontier; frontier.Holds(s.r.now) {
 		s.w.out.Doubt(frontier.LazyTicket())

@@ -297,6 +297,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		msg = s.report(s.request.Word(currval.ErrLost)).Append(nil)
 	case e.sent == wire.Bind && string(code) == failure.CodeProtocol:
 		msg = prepared.WithOwnName(&s.statements, msg, e.name)
+	case blame.Placed && e.reads == exchange.TablesLocked:
+		msg = s.placeLockError(msg, blame.Position)
 	case blame.Placed && e.sent == wire.Parse && e.st != nil && e.st.Source != nil:
 		if rewritten := s.rewrite(e.st.Source, e.st.Query.Statements); rewritten != nil {
 			msg = blame.InClientsText(msg, rewritten, 0)

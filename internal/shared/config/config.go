@@ -121,8 +121,8 @@ type Proxy struct {
 	// Agents are added to those of Nodes; see File.AgentAddrs.
 	Agents       []string `toml:"agents,omitempty"`
 	ReplicaReads bool     `toml:"replica_reads"`
-	// BlockReads has standbys answer reads within transaction blocks, which spares the primary their CPU. It is off since each then takes longer.
-	// Turn it on if blocks that read the same tables many times keep the primary busy. See journal/block-reads.md.
+	// BlockReads has standbys answer reads within transaction blocks even while few clients are at work, or the block is likely to write. It is off since
+	// that only slows them. Turn it on to try an application, under a light load, as it will run under a heavy one. See journal/block-reads.md.
 	BlockReads bool `toml:"block_reads"`
 	// RetakeUnprovenLocks lets a session keep its advisory locks also when the primary's host has fallen silent, or a relay stands between. It is off
 	// since the backend may then have ended earlier, and a taker who wrote nothing leaves no trace. Turn it on if that does less harm than

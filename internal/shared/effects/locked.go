@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"holdfast/internal/shared/sqltext"
 
@@ -52,6 +53,21 @@ func (w *walker) listTable(schema, name string) {
 	if !slices.Contains(st.Tables, name) {
 		st.Tables = append(st.Tables, name)
 	}
+}
+
+// PositionOfTable returns where a query first names one of its Tables, as an error would count. Without such a place it returns the start.
+func PositionOfTable(text []byte, table string) int {
+	tree, _ := Parse(string(text))
+	first := len(text)
+	for _, st := range tree.GetStmts() {
+		contains([]*pg.Node{st.Stmt}, func(node any) bool {
+			if n, is := node.(*pg.RangeVar); is && strings.TrimPrefix(n.Schemaname+`"`+n.Relname, `"`) == table {
+				first = min(first, int(n.Location))
+			}
+			return false
+		})
+	}
+	return 1 + utf8.RuneCount(text[:first%max(1, len(text))])
 }
 
 // mayConvertTo notes a type. Those of time take a text 'now' or 'today', which may come from a column, for the transaction's.

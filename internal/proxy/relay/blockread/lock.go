@@ -36,3 +36,14 @@ func AppendLock(dst []byte, st *effects.Statement) []byte {
 	}
 	return wire.End(append(dst, 0, 0, 0), start)
 }
+
+// TableAt returns the table that the text of AppendLock has at an error's position.
+func TableAt(st *effects.Statement, position int) string {
+	const head, tail = wire.HeaderSize + 1, 3 // of the message
+	for i, table := range st.Tables {
+		if position <= len(AppendLock(nil, &effects.Statement{Tables: st.Tables[:i+1]}))-head-tail {
+			return table
+		}
+	}
+	return ""
+}

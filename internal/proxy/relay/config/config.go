@@ -19,7 +19,7 @@ type Config struct {
 
 	Zone                string // whose replicas are preferred, if any
 	ReplicaReads        bool
-	AlwaysDelegates     bool // for tests: replicas answer reads in blocks however few the clients are
+	AlwaysDelegates     bool // replicas answer reads in blocks also where that does not pay
 	RetakeUnprovenLocks bool
 	SessionConsistency  bool          // a read need only see its own session's commits
 	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read

@@ -1,26 +1,34 @@
 package simulation
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
+	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 	"holdfast/internal/tools/testkit/seeded"
 )
 
-// lockTable notes whose transaction has read t.
-func (s *server) lockTable(st *statement) {
-	if strings.Contains(string(st.shape), "from t") {
-		s.reader = st.by
+// lockTable follows a text that the server has parsed or run.
+func (s *server) lockTable(text string) {
+	s.locksTable = s.locksTable || strings.Contains(text, "from t") || strings.Contains(text, `from "t"`)
+}
+
+// holdsTable reports whether the client's backend is the primary's, and has locked t.
+func (c *client) holdsTable() bool {
+	for _, info := range c.proxy.relay.DescribeClients() {
+		if s := c.w.server(control.Backend{PID: info.BackendPID}); info.PID == c.key.PID && s != nil {
+			return s.node == c.w.primary && s.locksTable
+		}
 	}
+	return false
 }
 
 const withoutLock = " without the lock"
 
 // unlocked marks a standby's row if no transaction of its client's has locked the table on the primary.
 func (s *server) unlocked(st *statement) string {
-	if !s.w.blockReads || s.node == s.w.primary || s.w.faults || slices.ContainsFunc(s.w.servers, func(p *server) bool { return p.node == s.w.primary && p.reader == st.by }) {
+	if !s.w.blockReads || s.node == s.w.primary || s.w.faults || st.by.holdsTable() {
 		return ""
 	}
 	return withoutLock

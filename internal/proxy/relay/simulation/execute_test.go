@@ -29,8 +29,8 @@ type work struct {
 	guarded              bool // it is committing, and takes no signal
 	async                bool
 	signedOff, notifying bool
-	reader               *client // for whom it has read t, and so locked it
-	keptID               int     // of the statement that is running
+	locksTable           bool // it has parsed or run a read of t
+	keptID               int  // of the statement that is running
 }
 
 func (s *server) assignXID() {
@@ -166,7 +166,7 @@ func (s *server) run(what shape, n int) bool {
 		w.failf("%v of %s has run as %s", st, st.by.user, s.user)
 	}
 	st.runs++
-	s.lockTable(st)
+	s.lockTable(string(st.shape))
 	switch what {
 	case insertRow, insertAside, notify:
 		return s.insert(st)

@@ -38,7 +38,7 @@ func (w *world) newProxy(share int) *proxy {
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 256, BackendStatements: w.pick(16, 64),
 		MaxJournal: w.pick(4<<10, 4<<20), MaxJournals: 1 << 28, MaxMemory: 1 << 30,
 	}
-	cfg.BlockReads, cfg.SessionConsistency = w.blockReads, w.sessionConsistency
+	cfg.AlwaysDelegates, cfg.SessionConsistency = w.blockReads, w.sessionConsistency
 	if cfg.StackDepth == 4 && cfg.MaxJournal == 4<<10 {
 		cfg.MaxMemory = 1 << 19 // too little to hold large rows whole
 	}

@@ -237,6 +237,7 @@ func (s *server) extended(kind byte, body *wire.Reader) bool {
 			return false
 		}
 		s.statements[name] = text
+		s.lockTable(text)
 		s.say(&pgproto3.ParseComplete{})
 	case wire.Bind:
 		var m pgproto3.Bind
