@@ -68,7 +68,7 @@ func (s *Session) lockFor(read singleRead, pos int) {
 		w.judgement.LookUp(read.text())
 	}
 	w.reads.Locking(pos)
-	if !s.enter(q, q.Statements, notYetBound) {
+	if !s.enter(q, q.Statements, read.Bind) {
 		return
 	}
 	w.reads.Lock(&q.Statements[0], s.class.db.Changes())
