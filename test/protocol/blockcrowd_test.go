@@ -89,7 +89,7 @@ func TestACrowdsBlocksGiveWhatOneServerWould(t *testing.T) {
 			defer conn.Close(context.Background())
 			for n := 0; !over.Load(); n++ {
 				err := visit(t.Context(), conn, &printed, n%4 == 0, func() bool { return !harmed.Load() })
-				if failure, is := errors.AsType[*pgconn.PgError](err); err != nil && !(harmed.Load() && is && failure.Code == "40001") {
+				if failure, is := errors.AsType[*pgconn.PgError](err); err != nil && (!harmed.Load() || !is || failure.Code != "40001") {
 					t.Error(err)
 					return
 				}
