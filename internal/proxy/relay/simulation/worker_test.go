@@ -23,7 +23,7 @@ import (
 // Half of the schedules retake only the locks that a proxy does by default.
 func TestPromisesHoldWhenWorkersDie(t *testing.T) {
 	wanted := []string{
-		"a worker dies", "taken over", "taken over with input", "not taken over", "told 40001", "told 08007", "told 57014", "ended by 08006", "promotion", "locks retaken",
+		"a worker dies", "taken over", "taken over with input", "not taken over", "told 40001", "told 08007", "told 57014", "ended by 08006", "promotion",
 	}
 	seeded.Each(t, *seeded.Schedules, wanted, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
 		w := newWorld(t, seed, seen)
@@ -36,6 +36,22 @@ func TestPromisesHoldWhenWorkersDie(t *testing.T) {
 			}
 		}
 		return w.finish()
+	})
+}
+
+// Only about one in a hundred of those schedules comes to this.
+func TestAWorkersSuccessorRetakesLocks(t *testing.T) {
+	seeded.Each(t, 24, []string{"taken over", "locks retaken"}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+		w := newWorld(t, seed, seen)
+		w.workersDie, w.provesDeaths = true, w.oneIn(2)
+		return stage(w, seed, func(w *world, a, _ *client, step int) {
+			a.do(readRow)
+			a.proxy.replaceWorker()
+			a.do(tryContested)
+			w.outage(0)
+			w.pass(step * step)
+			a.do(freeContested)
+		})
 	})
 }
 
