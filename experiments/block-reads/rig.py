@@ -1,9 +1,9 @@
 """Blocks like an ORM's and like sysbench's, on five cores: the primary, each standby, the proxy and pgbench have one each.
 
 Usage: rig.py NAME=DIR...   DIR is that of a running `holdfast up --engine postgres --proxies 1`. The name `direct` goes past the proxy.
-The sides take turns. MIXES, CLIENTS, RUNS, MODE and RATE choose the load.
+The sides take turns. MIXES, CLIENTS, RUNS, MODE and RATE choose the load. The mix `drill` is the drill's `orm`, and needs HOLDFAST.
 """
-import glob, json, os, re, statistics, subprocess, sys, tempfile, urllib.request
+import glob, json, os, re, statistics, subprocess, sys, tempfile, time, urllib.request
 
 BIN, CORES, env = os.environ["PG_BIN"], sorted(os.sched_getaffinity(0)), os.environ.get
 sql = lambda dsn, text: subprocess.check_output([BIN + "/psql", dsn, "-qAtc", text], text=True).strip()
@@ -27,7 +27,7 @@ COMMIT;
 KEY, RANGE = "\\set id random(1, 49000)\n\\set to :id + 99\n", " from sbtest1 where id between :id and :to"
 READS = (KEY + "select c from sbtest1 where id = :id;\n") * 10 + "".join(
     KEY + f"select {columns}{RANGE}{order};\n" for columns, order in [("c", ""), ("sum(k)", ""), ("c", " order by c"), ("distinct c", " order by c")])
-MIXES = {"orm": [(ORM_READ, 85), (ORM_WRITE, 15)], "oltp": [("begin;\n" + READS + "commit;\n", 1)]}
+MIXES = {"orm": [(ORM_READ, 85), (ORM_WRITE, 15)], "oltp": [("begin;\n" + READS + "commit;\n", 1)], "drill": []}
 
 
 def threads(pid):
@@ -69,6 +69,8 @@ class Side:
         dsn = self.proxy["dsn"]
         if self.name == "direct":
             dsn, clients = self.nodes[0]["dsn"], str(min(32, int(clients)))
+        if not scripts:
+            return self.drill(dsn, clients)
         command = ["taskset", "-c", str(CORES[4]), BIN + "/pgbench", "-nM", env("MODE", "extended"), "-c", clients, *scripts, *(["-R", env("RATE")] if env("RATE") else []), dsn]
         bench = subprocess.Popen([*command, "-T", "7", "-P", "1"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         progress = (line for line in bench.stderr if line.startswith("progress") or sys.exit(line))
@@ -79,6 +81,21 @@ class Side:
         bench.communicate()
         each = (sum(ns - a.get(t, 0) for t, ns in b.items()) / 1000 / count for a, b in zip(before, after))
         return count / 3, statistics.mean(float(s[2]) for s in seconds), *each
+
+    def drill(self, dsn, clients):
+        command = ["taskset", "-c", str(CORES[4]), env("HOLDFAST"), "drill"]
+        if not sql(self.proxy["dsn"], "select to_regclass('drill_orm.setup')"):
+            subprocess.run([*command, "init", "--mix", "orm", "--trucks", "24000", "--dsn", self.proxy["dsn"]], check=True, capture_output=True)
+        with tempfile.NamedTemporaryFile() as report:
+            load = subprocess.Popen([*command, "load", "--mix", "orm", "--dsn", dsn, "--sessions", clients, "--rate", env("RATE", "0"), "--warmup", "6s", "--duration", "6s",
+                                     "--json", report.name, *env("DRILL", "").split()], stdout=open("/dev/null", "w"), stderr=subprocess.STDOUT)
+            time.sleep(8)
+            before, _, after = self.usage(), time.sleep(4), self.usage()
+            if load.wait():
+                print("the drill has failed", file=sys.stderr)
+            result = json.load(report)
+        each = (sum(ns - a.get(t, 0) for t, ns in b.items()) / 4000 / result["tps"] for a, b in zip(before, after))
+        return result["tps"], result["p50_ms"], *each
 
 
 sides = [Side(*arg.split("=")) for arg in sys.argv[1:]]
