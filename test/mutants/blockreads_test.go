@@ -15,7 +15,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{block, "!slices.Contains(reads.locked, table) })", "false })", bySimulation},
 		{block, "!effects.ProvenRead(st) || ", "", bySimulation},
 		{rules, "w.snapshot || w.OpenedBy().Effects.Isolation == effects.Snapshot || ", "", byServers + "snapshots"},
-		{request, " && !relativeTime.Match(bind.Rest)", "", byServers + "time"},
+		{request, " && !mayNameTime(bind.Rest)", "", byServers + "time"},
 		{rules, "s.w.reads.SameCatalog(db.Changes()) && ", "", byServers + "names"},
 		{block, "min(d, limit/200)", "d", byServers + "timeouts"},
 		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
@@ -24,7 +24,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{delegate, " settings: s.settings.Clone(), eager: *s.eagerSettings(),", "", byServers + "replies"},
 		{errand, "at == Done && !isWholeResult(e.reply) || ", "", byServers + "replies"},
 		{delegate, ", Delegated: read.Bind", "", byServers + "replies"},
-		{analysis, " && !w.leadsToTables", "", byAnalysis},
+		{analysis, " && !w.needsItsBlock", "", byAnalysis},
 		{analysis, " && s.Flags == 0", "", byAnalysis},
 		{analysis, "if !w.cteReads[n] {", "if true {", byAnalysis},
 	})

@@ -23,7 +23,8 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 		cluster.Healthy(t)
 		client, direct := pgtest.Connect(t, cluster.DSN(0)), pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
 		client.Exec(t, `create table t as select n, 'now' as word, timestamptz '2020-01-01' as at from generate_series(0, 9) n; create table u as select 1 as n;
-			create table parts (n int) partition by list (n); create table one partition of parts for values in (1); create table two partition of parts default`)
+			create table parts (n int) partition by list (n); create table one partition of parts for values in (1); create table two partition of parts default;
+			create table beneath (n int); create view above as select (select count(*) from beneath)`)
 		const count = "select count(*) from t"
 		// away leaves the client in a block in which a replica has just answered the step.
 		away := func(t *testing.T, begin, step string) (replies pgtest.Replies) {
@@ -98,9 +99,9 @@ func TestReplicasAnswerReadsWithinBlocks(t *testing.T) {
 			}
 		})
 		t.Run("locks", func(t *testing.T) {
-			away(t, "begin read only", "Query "+count)
-			client.Exec(t, "select from u", "select from parts where n = 1", "select from parts where n = 2")
-			for _, table := range []string{"t", "u", "two"} {
+			away(t, "begin read only", "Query select from above")
+			client.Exec(t, count, "select from u", "select from parts where n = 1", "select from parts where n = 2")
+			for _, table := range []string{"beneath", "t", "u", "two"} {
 				replies, err := direct.Do("Query begin; lock " + table + " nowait | Query rollback")
 				if testkit.Must(t, err); replies.Failure() != "ERROR 55P03" {
 					t.Errorf("the block has read %s, and holds no lock on it", table)

@@ -23,7 +23,7 @@ func (s *Session) awaitsDelegate() bool {
 		return d.answer()
 	}
 	pos := w.Pos() - len(w.Script.Message())
-	if !reads.Considers(pos) {
+	if !reads.Considers(pos) || w.flight.Open() {
 		return false
 	}
 	read, st := singleRead{}, (*effects.Statement)(nil)

@@ -71,10 +71,11 @@ func PositionOfTable(text []byte, table string) int {
 }
 
 // mayConvertTo notes a type. Those of time take a text 'now' or 'today', which may come from a column, for the transaction's.
-// A user's type or a row may contain one.
+// A user's type or a row may contain one. Most do not, such as an enum that is named like a column.
 func (w *walker) mayConvertTo(name string) {
 	element := strings.TrimPrefix(name, "_")
-	if convertsTimes[element] || inputFunctions[name] || fillsRow(name) || len(w.catalog.named(name).types)+len(w.catalog.named(element).types)+len(w.catalog.named(element).relations) > 0 {
+	if convertsTimes[element] || inputFunctions[name] || fillsRow(name) || len(w.catalog.named(element).relations) > 0 ||
+		w.catalog.timenessOfName(name) != noTime || w.catalog.timenessOfName(element) != noTime {
 		w.top.Detachable = false
 	}
 }
@@ -89,13 +90,25 @@ var convertsTimes = setOf(`date time timetz timestamp timestamptz daterange tsra
 
 // settleTables comes when the rest of the statement is known.
 func (w *walker) settleTables(s *Statement) {
-	s.Detachable = s.Detachable && len(s.Tables) > 0 && !w.leadsToTables && s.Flags == 0 && s.Needs|s.Hidden == 0 &&
+	s.Detachable = s.Detachable && len(s.Tables) > 0 && !w.needsItsBlock && s.Flags == 0 && s.Needs|s.Hidden == 0 &&
 		len(s.Sets)+len(s.Gets)+len(s.GetsOwn) == 0 && !s.RunsCode && !s.SetsAny && !s.MakesUUID && !w.reached.catalogs && !w.reached.anyTable
 }
 
-// noteOtherTables follows a node that the statement reaches. Which partitions or children are locked depends on the plan, and a view may lead to some.
+// noteOtherTables follows a node that the statement reaches. The server locks the tables of a view or a policy along with those that are named,
+// but partitions and children only by the plan. A view or a policy may also convert text to a time.
 func (w *walker) noteOtherTables(n *node) {
-	w.leadsToTables = w.leadsToTables || w.top != nil && w.top.Detachable && len(relationsRead(n)) > 0
+	if w.top == nil || !w.top.Detachable || w.needsItsBlock {
+		return
+	}
+	c, others := w.catalog, relationsRead(n)
+	if n.ID.kind() != ofRelation {
+		w.needsItsBlock = len(others) > 0
+		return
+	}
+	u := c.unit(n.ID)
+	checks := u.node(n.ID.at(actCheck)) // which leads to a child's, and not to those of a view's tables
+	w.needsItsBlock = checks != nil && slices.ContainsFunc(others, func(id nodeID) bool { return slices.Contains(checks.Uses, id.at(actCheck)) }) ||
+		slices.ContainsFunc(u.typing().FromText, func(oid uint32) bool { return c.timeness(oid) != noTime })
 }
 
 // recentReads lets the many shapes that only read the same tables share one Statement.

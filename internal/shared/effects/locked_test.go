@@ -30,7 +30,16 @@ const locks = `select id from counters where id = $1 -> counters
 	select * from early -> early
 	select * from elder -> + elder
 	select * from all_events -> + all_events
-	select * from notes -> + notes
+	select * from notes -> notes
+	select * from summary -> summary
+	select * from early_and_late -> + early_and_late
+	select * from stamped -> + stamped
+	select * from filled -> + filled
+	select * from late -> + late
+	select * from guarded -> + guarded
+	select c.live, c.n::text::live from counters c -> counters
+	select who::text::period from members -> + members
+	select who::text::_stamp from members -> + members
 	select timestamptz_in(textout(c::text), 0, -1) from counters c -> + counters
 	select (c::text).date from counters c -> + counters
 	select newest() from counters -> + counters
@@ -44,7 +53,10 @@ const locks = `select id from counters where id = $1 -> counters
 func TestWhichTablesAReadLocks(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
-		execute(t, conn, tablesSchema+"; create domain stamp as timestamptz")
+		execute(t, conn, tablesSchema+`; create domain stamp as timestamptz; create type live as enum ('yes'); create type period as range (subtype = stamp);
+			create view summary as select n, (select count(*) from orders) from counters; create view early_and_late as select from early, all_events;
+			create view stamped as select who::text::stamp from members; create view filled as select jsonb_populate_record(c, '{}') from counters c;
+			create table guarded (id int); alter table guarded enable row level security; create policy known on guarded using (id in (table events))`)
 		a := AnalyzerOf(t, load(t, conn))
 		for line := range strings.Lines(locks) {
 			text, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")

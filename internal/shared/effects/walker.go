@@ -102,7 +102,7 @@ type walker struct {
 	inTarget      bool         // act has been given that
 	switched      []Switch
 	inDDL         bool
-	leadsToTables bool           // see noteOtherTables
+	needsItsBlock bool           // see noteOtherTables
 	textInSight   bool           // see splicesInSight
 	valuesGiven   bool           // see givesValues
 	fillsTable    bool           // that DDL is CREATE TABLE AS

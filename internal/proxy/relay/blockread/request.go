@@ -1,6 +1,7 @@
 package blockread
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 
@@ -20,6 +21,11 @@ type Request struct {
 
 // relativeTime finds what may be a parameter that stands for the transaction's time.
 var relativeTime = regexp.MustCompile(`(?i)(now|today|tomorrow|yesterday)\b`)
+
+// mayNameTime spares most values the search: each of those words has a w or a y.
+func mayNameTime(values []byte) bool {
+	return bytes.ContainsAny(values, "wyWY") && relativeTime.Match(values)
+}
 
 var (
 	describeUnnamed = wire.AppendText(nil, wire.Describe, "P")
@@ -58,6 +64,6 @@ func Parse(input []byte) (req Request) {
 	}
 	describe := take(wire.Describe)
 	req.Single = len(portal) == 0 && (describe == nil || slices.Equal(describe, describeUnnamed)) &&
-		slices.Equal(take(wire.Execute), executeUnnamed) && slices.Equal(take(wire.Sync), syncMessage) && !relativeTime.Match(bind.Rest)
+		slices.Equal(take(wire.Execute), executeUnnamed) && slices.Equal(take(wire.Sync), syncMessage) && !mayNameTime(bind.Rest)
 	return req
 }
