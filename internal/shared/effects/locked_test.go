@@ -33,10 +33,10 @@ const locks = `select id from counters where id = $1 -> counters
 	select * from notes -> notes
 	select * from summary -> summary
 	select * from early_and_late -> + early_and_late
-	select * from stamped -> + stamped
-	select * from filled -> + filled
+	select * from converted -> + converted
+	select * from refilled -> + refilled
 	select * from late -> + late
-	select * from guarded -> + guarded
+	select * from fenced -> + fenced
 	select c.live, c.n::text::live from counters c -> counters
 	select who::text::period from members -> + members
 	select who::text::_stamp from members -> + members
@@ -55,8 +55,8 @@ func TestWhichTablesAReadLocks(t *testing.T) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
 		execute(t, conn, tablesSchema+`; create domain stamp as timestamptz; create type live as enum ('yes'); create type period as range (subtype = stamp);
 			create view summary as select n, (select count(*) from orders) from counters; create view early_and_late as select from early, all_events;
-			create view stamped as select who::text::stamp from members; create view filled as select jsonb_populate_record(c, '{}') from counters c;
-			create table guarded (id int); alter table guarded enable row level security; create policy known on guarded using (id in (table events))`)
+			create view converted as select who::text::stamp from members; create view refilled as select jsonb_populate_record(c, '{}') from counters c;
+			create table fenced (id int); alter table fenced enable row level security; create policy known on fenced using (id in (table events))`)
 		a := AnalyzerOf(t, load(t, conn))
 		for line := range strings.Lines(locks) {
 			text, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")
