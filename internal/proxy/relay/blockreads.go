@@ -23,7 +23,7 @@ func (s *Session) awaitsDelegate() bool {
 		return d.answer()
 	}
 	pos := w.Pos() - len(w.Script.Message())
-	if !reads.Considers(pos) || w.flight.Open() {
+	if !reads.Considers(pos) {
 		return false
 	}
 	read, st := singleRead{}, (*effects.Statement)(nil)
@@ -34,8 +34,8 @@ func (s *Session) awaitsDelegate() bool {
 	case st == nil || s.class.undelegated.Has(read.query, s.r.now) || s.class.habits.SoonWrites(reads, read.query) && !s.r.cfg.AlwaysDelegates:
 		reads.Decided(pos)
 		return false
-	case !reads.Covers(st) || reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)) && !reads.Locks(pos):
-		s.lockFor(read, pos)
+	case !reads.Covers(st) || reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)) && !reads.Locks():
+		s.lockFor(read)
 	case w.out.Unproven():
 		s.awaitProof()
 	default:
@@ -62,12 +62,12 @@ func (s *Session) mayDelegate() bool {
 }
 
 // lockFor has the block's backend begin it, if it has not, and lock a read's tables. The read is looked at again once that is done.
-func (s *Session) lockFor(read singleRead, pos int) {
+func (s *Session) lockFor(read singleRead) {
 	w, q := s.w, read.query
 	if read.Bind != nil {
 		w.judgement.LookUp(read.text())
 	}
-	w.reads.Locking(pos)
+	w.reads.Locking()
 	if !s.enter(q, q.Statements, read.Bind) {
 		return
 	}
@@ -105,9 +105,6 @@ func (s *Session) noteInBlock(stmts []effects.Statement) {
 		w.reads.Stop()
 	}
 }
-
-// onlyLocks reports whether all that the session is about to send is for a read's locks. Its client is told nothing of that but an error.
-func (w *work) onlyLocks() bool { return w.reads.Locks(w.Pos() - len(w.Script.Message())) }
 
 // namesMeanTheSame reports whether the catalog is as it was at the block's first read, and no change is on its way.
 func (s *Session) namesMeanTheSame() bool {

@@ -5,7 +5,7 @@ import "holdfast/internal/proxy/relay/flow"
 // checkVisible keeps a session from the primary until that would show all that replicas have shown it.
 // To lock tables it need only show their names, and no block does so while a change to those has been announced.
 func (s *Session) checkVisible() flow.Step {
-	return flow.If(!s.r.visibility.ShowsEnough(&s.seen) && (!s.w.onlyLocks() || !s.class.db.Watched()), flow.WaitForVisible)
+	return flow.If(!s.r.visibility.ShowsEnough(&s.seen) && (!s.w.reads.Locks() || !s.class.db.Watched()), flow.WaitForVisible)
 }
 
 // awaitVisible wakes a session at the first answer of the agent by which the primary shows all that it has seen.

@@ -28,9 +28,9 @@ type Block struct {
 	opener  uint64   // the shape of that
 	count   int      // of its reads
 
-	ranAt   time.Duration // when its own backend was last sent anything
-	decided int           // the place in the input of the last request that was left to that, plus one
-	locking int           // the same, of the last for which it was asked for locks
+	ranAt             time.Duration // when its own backend was last sent anything
+	decided           int           // the place in the input of the last request that was left to that, plus one
+	locking, detached bool
 }
 
 // Note follows statements that are being sent to the block's backend, or answered by a replica. q is nil if it is not known.
@@ -63,14 +63,14 @@ func (reads *Block) Lock(st *effects.Statement, changes uint64) {
 	}
 }
 
-// Locking comes before the block's backend is asked for the locks of the request at that place in the input.
-func (reads *Block) Locking(pos int) { reads.locking = pos + 1 }
+// Locking comes before the block's backend is asked for the locks of the request at the cursor.
+func (reads *Block) Locking() { reads.locking, reads.detached = true, true }
 
-// Locks reports whether the request at that place is such a one, and has yet to be left to that backend or to a replica.
-func (reads *Block) Locks(pos int) bool { return reads.locking == pos+1 && reads.Considers(pos) }
+// Locks reports whether that request has yet to be left to the block's backend or to a replica.
+func (reads *Block) Locks() bool { return reads.locking && !reads.over }
 
-// Detached reports whether it has ever been.
-func (reads *Block) Detached() bool { return reads.locking != 0 }
+// Detached reports whether the block's backend has ever been asked only for locks.
+func (reads *Block) Detached() bool { return reads.detached }
 
 // Sent follows anything that the block's backend is given for a statement.
 func (reads *Block) Sent(now time.Duration) { reads.ranAt = now }
@@ -78,8 +78,8 @@ func (reads *Block) Sent(now time.Duration) { reads.ranAt = now }
 // Considers reports whether a request at that place in the input may be a read that has yet to be looked at.
 func (reads *Block) Considers(pos int) bool { return !reads.over && reads.decided != pos+1 }
 
-// Decided says that it runs on the block's backend.
-func (reads *Block) Decided(pos int) { reads.decided = pos + 1 }
+// Decided says that it runs on the block's backend, or has gone to a replica.
+func (reads *Block) Decided(pos int) { reads.decided, reads.locking = pos+1, false }
 
 // Away returns for how long that has been sent nothing.
 func (reads *Block) Away(now time.Duration) time.Duration { return now - reads.ranAt }
