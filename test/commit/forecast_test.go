@@ -65,6 +65,9 @@ var differing = []generating{
 
 func TestWhatIsMadeAnewDiffers(t *testing.T) { replayEach(t, differing) }
 
+// timedLock is MediaWiki's, whose reply a replay repeats.
+var timedLock = generating{name: "the time of a lock", before: []string{"Query select case when pg_try_advisory_lock(5) then clock_timestamp() end", insertOne}}
+
 // unforeseen are the traps whose outcome only a server can tell.
 var unforeseen = []string{"a trigger sends some rows elsewhere", "a trigger replaces the value", "its sequence was restarted", "no right to the column"}
 
@@ -73,7 +76,7 @@ func TestTheForecastAgreesWithAFailover(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin, console := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
 		is18 := has18(t, admin)
-		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps), func(c generating) bool {
+		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps, []generating{timedLock}), func(c generating) bool {
 			return c.needs18 && !is18 || slices.Contains(unforeseen, c.name)
 		})
 		schemas := "alter default privileges grant all on tables to public; alter default privileges grant usage on sequences to public;"

@@ -55,6 +55,9 @@ func (t *Trail) Shown(stmts []effects.Statement) {
 func (t *Trail) Outline(v *Values) (sum uint64) {
 	last := uint64(0)
 	add := func(st *Statement, shown bool) {
+		if st.Query == nil {
+			return
+		}
 		id := st.Query.ShapeID ^ uint64(st.Effects.Flags) ^ uint64(st.Effects.Fresh)<<32 ^ uint64(len(st.Effects.Sequences))<<48 // which differ between schemas
 		if shown {
 			id = ^id
@@ -92,6 +95,8 @@ func (t *Trail) Rehearsal(v *Values, scope effects.Scope) *Rehearsal {
 	for _, e := range r.values.entries {
 		r.all = append(r.all, passed{e.Statement, HasData(e.rows)})
 	}
+	// A lock statement is not run again: it gets the replies that it had.
+	r.all = slices.DeleteFunc(r.all, func(st passed) bool { return st.Query == nil || st.Effects.Flags&effects.SessionLock != 0 })
 	size := 0
 	for _, st := range r.all {
 		size += len(st.Text) + len(st.Bind)
