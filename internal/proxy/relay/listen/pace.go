@@ -12,7 +12,8 @@ type Pace struct{ paidTo time.Duration }
 const (
 	perSignOff = time.Millisecond // for the work that it makes
 	lockShare  = 4                // the lock is left alone for this many times as long as it was kept
-	mostAhead  = 100 * time.Millisecond
+	mostAhead  = time.Second
+	longest    = 100 * time.Millisecond // that counts, so that a stall or two stop nothing
 )
 
 // SignOffTime is when a transaction that is not signed has been given a sign-off, or zero.
@@ -30,6 +31,6 @@ func (p *Pace) Name(n *SignOffTime, now time.Duration) bool {
 // Over follows the answer to any commit. One that is async has not waited under the lock.
 func (p *Pace) Over(n *SignOffTime, now time.Duration, async bool) {
 	if n.sentAt != 0 && !async {
-		p.paidTo, n.sentAt = max(p.paidTo, now)+lockShare*min(now-n.sentAt, mostAhead), 0
+		p.paidTo, n.sentAt = max(p.paidTo, now)+lockShare*min(now-n.sentAt, longest), 0
 	}
 }

@@ -9,7 +9,7 @@ func TestSignOffsKeepTheLockForAQuarterOfTheTimeAtMost(t *testing.T) {
 	for _, c := range []struct{ every, takes time.Duration }{
 		{100 * time.Microsecond, 100 * time.Microsecond}, {time.Millisecond, time.Millisecond}, {5 * time.Millisecond, 5 * time.Millisecond}, {20 * time.Millisecond, 2 * time.Millisecond},
 	} {
-		const length = 10 * time.Second
+		const length = 100 * time.Second
 		var p Pace
 		var locked time.Duration
 		skipped := 0
