@@ -43,6 +43,19 @@ The rest is cold backends: a login takes about eight round trips, and the slowes
 
 A former primary first rewound from a standby across the link, which took 43 s for 15 MiB. It now prefers its own region's, and the primary to any across the link.
 
+## A takeover
+
+| Option | Verdict |
+|---|---|
+| Found the cluster again, and name the one that it supersedes | Every proxy whose credential names the cluster would need a new one, in the middle of a disaster. Each rule that keeps rivals apart would need an exception. By hand it took 14 s. Argued only |
+| A large step in the epoch, and nothing else | An old home that keeps failing over passes any step, and then wins. Its record's versions can also equal the new one's |
+| **The same cluster, with the takeover ranked above the epoch** | Chosen. Records, messages and proxies' updates are compared by it first. The far etcd is running already, so writes resume after 0.7 s |
+
+The epoch skips 100 as in a founding, so the archive and the logical slots are handled by the same code. Every listed voter must vote, since no majority need have the longest log.
+Proxies end their sessions by the path for another cluster: the control client adds the takeover to the name that it announces, and the relay is unchanged. So the error speaks of a founding.
+
+Found by reading: the primary's change of voters checked only the record's version, and an agent's store can hear of a takeover before its rules do. Each change of the rules is now bound to the takeover that it was made under.
+
 ## Reads
 
 Far standbys serve none. A proxy that knows no better would send a home client's read over the link whenever the cluster is idle, and a cut would then cost that client.

@@ -25,6 +25,7 @@ type request struct {
 // load is sessions that write alone, write in blocks, and read the newest row that any has had acknowledged.
 type load struct {
 	ids, newest atomic.Int64
+	split       atomic.Bool // both regions may take writes, so a read need not have the newest
 	mu          sync.Mutex
 	requests    []request
 }
@@ -74,7 +75,7 @@ func (l *load) work(ctx context.Context, conn *pgx.Conn, name string, r *request
 	default:
 		id, found, setting := l.newest.Load(), false, ""
 		err = conn.QueryRow(ctx, "select $1::int8 = 0 or exists (select from rows where id = $1), current_setting('app.name')", id).Scan(&found, &setting)
-		if err == nil && !found {
+		if err == nil && !found && !l.split.Load() {
 			err = errors.New("STALE READ")
 		} else if err == nil && setting != name {
 			err = errors.New("LOST SETTING")

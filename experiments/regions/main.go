@@ -35,7 +35,7 @@ var (
 
 var members = map[string][]string{"region1": {"db1", "db2", "db3", "proxy1"}, "region2": {"db4", "db5", "db6", "proxy2"}}
 
-var scenes = map[string]func(*stage){"steady": (*stage).steady, "cut": (*stage).cut, "moves": (*stage).moves, "cut-moves": (*stage).cutMoves}
+var scenes = map[string]func(*stage){"steady": (*stage).steady, "cut": (*stage).cut, "moves": (*stage).moves, "cut-moves": (*stage).cutMoves, "takeover": (*stage).takeover}
 
 type stage struct {
 	*local.Cluster

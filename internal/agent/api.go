@@ -39,6 +39,7 @@ const (
 type request struct {
 	Member        string        `json:",omitempty"`
 	Region        string        `json:",omitempty"`
+	Plan          *cluster.Plan `json:",omitempty"`
 	Timeout       time.Duration `json:",omitempty"`
 	EmptyUnlogged bool          `json:",omitempty"`
 }
@@ -53,6 +54,7 @@ func (a *Agent) serve(ctx context.Context) (stop func(), err error) {
 	mux.Handle(control.PathPrefix, a.control)
 	mux.HandleFunc(messagesPath, a.receiveMessages)
 	a.serveShelves(mux)
+	a.serveTakeovers(mux)
 	handle(mux, holdingPath, func(context.Context, request) (store.Holding, error) {
 		if a.embedded == nil {
 			return store.Holding{Record: a.store.Remember(cluster.Record{}), Absent: true}, nil

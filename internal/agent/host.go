@@ -86,7 +86,7 @@ func (p *published) refresh() {
 	}
 	state := server.State{
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Trial: s.Record.Trial, Follows: s.Follows,
-		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Quorum: s.Quorum.Need, Braking: s.Braking,
+		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Quorum: s.Quorum.Need, Braking: s.Braking, Takeover: s.Record.Takeover,
 	}
 	if s.Opening > state.Epoch && state.Epoch > 0 { // before the first, nobody can say which cluster this is
 		state.Opening = s.Opening

@@ -1,12 +1,18 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
@@ -79,6 +85,56 @@ func TestTheHomeMovesWithItsSessions(t *testing.T) {
 	if write(); number(t, c.DSN(1), "select sum(n) from t") != 4 {
 		t.Error("a write is lost, or has run twice")
 	}
+}
+
+func TestTheFarRegionTakesOver(t *testing.T) {
+	t.Parallel()
+	c := startRegions(t)
+	takeover := []string{"takeover", "--config", c.ConfigPath("db4"), "--region", "region2"}
+	accept := append(takeover[:5:5], "--accept-loss")
+	execute(t, c.DSN(0), "create table t as select 1 as n")
+	awaitRegions(t, c, "the far region has everything", func(s control.Status) bool { return s.Regions.Lag.Bytes == 0 && !s.Regions.Lag.AtLeast })
+	expect(t, 1, "hears the primary", accept...)
+
+	// The far region is away while the home commits once more, and comes back to find the home gone.
+	restartFar := stopNodes(t, c, "db4", "db5", "db6")
+	lost := number(t, c.DSN(0), "insert into t values (10) returning xmin::text::int8")
+	sessions := []*pgx.Conn{testkit.Connect(t, c.DSN(0)), testkit.Connect(t, c.DSN(1))}
+	old := c.PrimaryNode(t)
+	standbys := c.Standbys(t)
+	restartHome := stopNodes(t, c, standbys[0].Name, standbys[1].Name, old.Name)
+	restartFar()
+	testkit.Eventually(t, "it says what it would do", func() error {
+		if output, code := run(t, takeover...); code != 1 || !strings.Contains(output, "db4, db5, db6 would be promoted") || !strings.Contains(output, "Fence") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	output, code := run(t, accept...)
+	kept := regexp.MustCompile(`up to (\S+) on timeline (\d+)`).FindStringSubmatch(output)
+	if code != 0 || kept == nil {
+		t.Fatal(output)
+	}
+	for i, session := range sessions {
+		_, err := session.Exec(testkit.Context(t), "select 1")
+		if ended, _ := errors.AsType[*pgconn.PgError](err); ended == nil || ended.Code != "57P01" {
+			t.Errorf("a session of proxy %d got %v", i+1, err)
+		}
+		execute(t, c.DSN(i), "insert into t values (100)")
+	}
+	expect(t, 1, "the cluster's last takeover kept the WAL "+kept[0], accept...)
+
+	restartHome()
+	c.Healthy(t)
+	if s := status(t, c.Options.Dir); s.Regions.Home != "region2" || number(t, c.DSN(0), "select sum(n) from t") != 201 {
+		t.Errorf("the rows are wrong, or the status: %+v", s)
+	}
+	dump, _ := exec.Command(testkit.PGBin(t, 18)+"/pg_waldump", "--path", old.DataDir+"/pg_wal/holdfast_diverged", // it fails at the log's end
+		"--timeline", kept[2], "--start", kept[1], "--rmgr", "Transaction").CombinedOutput()
+	if !regexp.MustCompile(fmt.Sprintf(`tx: +%d,.*COMMIT`, lost)).Match(dump) {
+		t.Errorf("the lost commit %d is not in\n%s", lost, dump)
+	}
+	expect(t, 0, "region1 is the home", "switchover", "--config", c.ConfigPath("db4"), "--region", "region1")
 }
 
 func TestAFarRegionFollowsAndHoldsUpNothing(t *testing.T) {

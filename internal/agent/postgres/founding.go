@@ -20,7 +20,7 @@ import (
 	"holdfast/internal/shared/cluster"
 )
 
-// A cluster that is founded again on a survivor skips timelines, and archives a placeholder for each, since a restore looks
+// A cluster that is founded again on a survivor, or taken over by its far region, skips timelines, and archives a placeholder for each, since a restore looks
 // for the latest only up to the first that is missing. But the lost nodes may have archived the real history of some.
 // So it opens only if the archive says which it has, or is seen to keep what it has. See journal/archive.md.
 
@@ -38,7 +38,7 @@ func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error 
 	if !cluster.Founds(from, epoch) || s.Opts.Record == nil {
 		return nil
 	}
-	if record, err := s.Opts.Record(ctx); err != nil || record.Epoch > 0 {
+	if record, err := s.Opts.Record(ctx); err != nil || record.Epoch > 0 && !record.TakingOver() {
 		return err
 	}
 	if !s.isAdopted() { // any slot's consumer may have read the lost nodes' log

@@ -42,11 +42,20 @@ func (s *Store) etcdOf(region string) (*Store, error) {
 // update follows the record from one region's etcd to the other's.
 func (s *Store) update(ctx context.Context, change cluster.Change, turns func(*Store) []turn) (cluster.Record, error) {
 	for range 3 { // there and back is the most that a stale copy needs
-		if got, err := s.updateIn(ctx, s.inCharge(s.Remember(cluster.Record{})), change, turns); err != nil || !got.moved {
+		if got, err := s.updateIn(ctx, s.inCharge(s.Remember(cluster.Record{})), change, turns, false); err != nil || !got.moved {
 			return got.record, err
 		}
 	}
 	return cluster.Record{}, errors.New("each region's etcd says that the other's has the record")
+}
+
+// Seize is Update in a region's etcd, whether or not that is in charge. It is for the change that takes over.
+func (s *Store) Seize(ctx context.Context, region string, change cluster.Change) (cluster.Record, error) {
+	if !s.embedded {
+		return s.Update(ctx, change)
+	}
+	got, err := s.updateIn(ctx, region, change, (*Store).turns, true)
+	return got.record, err
 }
 
 // Check fails unless a region's etcd could take charge of the record.

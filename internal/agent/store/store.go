@@ -130,7 +130,7 @@ type outcome struct {
 	moved  bool
 }
 
-func (s *Store) updateIn(ctx context.Context, region string, change cluster.Change, turns func(*Store) []turn) (outcome, error) {
+func (s *Store) updateIn(ctx context.Context, region string, change cluster.Change, turns func(*Store) []turn, seize bool) (outcome, error) {
 	etcd, err := s.etcdOf(region)
 	if err != nil {
 		return outcome{}, err
@@ -163,7 +163,7 @@ func (s *Store) updateIn(ctx context.Context, region string, change cluster.Chan
 			if lost {
 				stored = known
 			}
-			if s.inCharge(stored) != region {
+			if s.inCharge(stored) != region && !seize {
 				s.Remember(stored)
 				return outcome{moved: true}, nil
 			}

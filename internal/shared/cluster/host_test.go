@@ -184,6 +184,9 @@ func (h *host) learn(r cluster.Record) {
 	if h.w.embedded {
 		_, r = h.w.embeddedStore(h)
 	}
+	if h.w.isOld(h) && h.member.Region != h.w.record.Home() { // so that only a message can tell it
+		r = h.w.old.record
+	}
 	if h.w.reachesStore(h) {
 		h.post(h.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.Learn(now, r) })
 	}

@@ -13,6 +13,7 @@ type Message struct {
 	Founding uint64 `json:",omitempty"` // of the sender's record, once an epoch has opened
 	System   string `json:",omitempty"` // likewise
 	Voter    bool   `json:",omitempty"` // by that record
+	Takeover uint64 `json:",omitempty"` // the Floor of its latest
 
 	Heartbeat *Heartbeat `json:",omitempty"`
 	Ack       *Ack       `json:",omitempty"`

@@ -82,6 +82,7 @@ type Node struct {
 	released  uint64   // see Message.Released
 	strangers []string // see noteStranger
 	rival     rival
+	overtaken overtaken
 
 	successor  string // as the primary last named it
 	warning    string
@@ -207,7 +208,7 @@ func (n *Node) receive(m Message) {
 	case m.Poll != nil && m.Poll.Recall: // a rival learns from the answer that it is one
 		n.onRecall(m.From, m.Poll)
 		return
-	case isRival:
+	case isRival, n.noteTakeover(m):
 		return
 	case m.Opinion != nil && !n.informed:
 		n.onRecalled(m)
@@ -238,7 +239,7 @@ func (n *Node) receive(m Message) {
 }
 
 func (n *Node) learn(r Record) {
-	if !r.Newer(n.record) {
+	if !r.Newer(n.record) || !n.canRejoin(r) {
 		return
 	}
 	n.record = r
@@ -285,7 +286,7 @@ func (n *Node) durable() Saved {
 func (n *Node) update(change Change) {
 	if n.updating == 0 && n.due(&n.updateAt, TickInterval) {
 		n.updating = n.newID()
-		n.out.Update = &Update{ID: n.updating, Change: change}
+		n.out.Update = &Update{ID: n.updating, Change: change.within(n.record.Takeover.Floor)}
 	}
 }
 

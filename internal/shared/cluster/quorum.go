@@ -120,7 +120,7 @@ func covers(voters []string, standing func(name string) Standing) bool {
 
 // canPromote reports whether a promotion may go ahead on these ballots.
 // Until an epoch has opened, any member may hold a database that the operator
-// brought along, so all are heard and none may be in doubt.
+// brought along, so all are heard and none may be in doubt. Likewise after a takeover, when no majority need have the longest log.
 func (r Record) canPromote(ballots tally) bool {
 	best := ballots.best()
 	if best == 0 {
@@ -132,7 +132,7 @@ func (r Record) canPromote(ballots tally) bool {
 		}
 		return ballots[name].Standing
 	}
-	if r.Epoch == 0 {
+	if r.Epoch == 0 || r.TakingOver() {
 		return !slices.ContainsFunc(r.Voters, func(name string) bool { return standing(name) == Absent || standing(name) == Damaged })
 	}
 	return !slices.ContainsFunc(r.voterSets(), func(voters []string) bool { return !covers(voters, standing) })

@@ -64,7 +64,8 @@ type Record struct {
 
 	Failovers []Failover `json:",omitempty"`
 
-	Move Move `json:",omitzero"`
+	Move     Move     `json:",omitzero"`
+	Takeover Takeover `json:",omitzero"`
 }
 
 // Change edits a copy of the record and reports whether to store it. It may be
@@ -87,12 +88,13 @@ func (r Record) Newer(other Record) bool {
 }
 
 func (r Record) compare(other Record) int {
-	return cmp.Or(cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))
+	return cmp.Or(cmp.Compare(r.Takeover.Floor, other.Takeover.Floor), cmp.Compare(r.Claimed, other.Claimed), cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Version, other.Version))
 }
 
 // Ignores reports whether this record has never heard of one of the other's voters, so that it cannot have come from it.
 func (r Record) Ignores(other Record) bool {
-	return r.Epoch > 0 && other.Epoch > 0 && slices.ContainsFunc(other.Voters, func(name string) bool { return !r.knows(name) })
+	return r.Epoch > 0 && other.Epoch > 0 && r.Takeover.Floor == other.Takeover.Floor &&
+		slices.ContainsFunc(other.Voters, func(name string) bool { return !r.knows(name) })
 }
 
 // Forks reports whether this record has gone on from before the cluster grew to the other's voters. A node

@@ -243,6 +243,7 @@ func (n *Node) open() {
 		n.begin(Op{Kind: OpBarrier}, func(Result) { r.barrier = true })
 	case n.released >= a.Record.Epoch || n.since(r.appointedAt) >= a.LeaseLeft:
 		system, trial, voters := n.system(), n.server.settled.Trial, r.voters
+		kept := r.history.kept(a.Record.Epoch)
 		failover := Failover{
 			Epoch: n.promised, From: a.Record.Primary, To: n.name(), Reason: a.Reason,
 			At: n.now.Round(0), Took: a.Elapsed + n.since(r.appointedAt),
@@ -251,9 +252,12 @@ func (n *Node) open() {
 			if rec.Claimed > failover.Epoch || rec.Epoch == failover.Epoch {
 				return false
 			}
+			if rec.TakingOver() {
+				rec.Takeover.Kept = kept
+			}
 			if rec.Epoch > 0 {
-				kept := rec.Failovers[max(0, len(rec.Failovers)+1-keptFailovers):]
-				rec.Failovers = append(slices.Clone(kept), failover)
+				earlier := rec.Failovers[max(0, len(rec.Failovers)+1-keptFailovers):]
+				rec.Failovers = append(slices.Clone(earlier), failover)
 			} else {
 				rec.Trial = trial
 			}

@@ -133,7 +133,7 @@ func (w *world) setReplayRate(rate float64) {
 // victim favours whoever matters most just now.
 func (w *world) victim() *host {
 	switch r := w.record; {
-	case r.Claimed > r.Epoch && w.chance(0.3):
+	case r.Claimed > r.Epoch && r.Claimant != "" && w.chance(0.3):
 		return w.host(r.Claimant)
 	case w.chance(0.5):
 		if i := slices.IndexFunc(w.hosts, func(h *host) bool { return h.server != nil && h.server.epoch == r.Claimed }); i >= 0 {

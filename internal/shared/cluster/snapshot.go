@@ -25,6 +25,8 @@ type Snapshot struct {
 	Follows uint64
 	// Leader is the latest heartbeat of the primary that the server follows, or will once it runs. That epoch has opened.
 	Leader *Heartbeat
+	// HearsPrimary says that one is in touch and has its quorum, whether or not the server follows it.
+	HearsPrimary bool
 	// SharesFiles says that two members have the same Config.Host. A node knows that from its appointment on.
 	SharesFiles bool
 	// WantsCauses says that replication has been slow, so that Status.Busy is worth its cost.
@@ -57,6 +59,9 @@ func (n *Node) Snapshot() Snapshot {
 		s.Follows = n.reign.follows
 	}
 	s.SharesFiles, s.WantsCauses = n.reign != nil && n.sharesFiles(), n.wantsCauses()
+	if beat := n.upstream(); beat != nil {
+		s.HearsPrimary = beat.Open && !beat.Starved
+	}
 	if !n.isOpen() {
 		if beat := n.upstream(); beat != nil && beat.Open && (n.server.following == n.promised || !s.Runs) {
 			s.Leader = beat

@@ -7,13 +7,16 @@ import "slices"
 
 // noteStranger takes in who a message is from. A cluster that was founded anew has left such members behind on purpose.
 func (n *Node) noteStranger(m Message) {
-	if m.Voter && n.record.Epoch > 0 && !differ(m.System, n.record.System) && m.Founding == n.record.Founding && !n.record.knows(m.From) && !slices.Contains(n.strangers, m.From) {
+	if m.Voter && m.Takeover == n.record.Takeover.Floor && n.record.Epoch > 0 && !differ(m.System, n.record.System) && m.Founding == n.record.Founding && !n.record.knows(m.From) && !slices.Contains(n.strangers, m.From) {
 		n.strangers = append(n.strangers, m.From)
 	}
 }
 
-// outdated says why this node may not lead, if its record lacks a voter that it has heard from, or a rival leads.
+// outdated says why this node may not lead, if its record lacks a voter that it has heard from, a rival leads, or the other region has taken over.
 func (n *Node) outdated() string {
+	if why := n.superseded(); why != "" {
+		return why
+	}
 	if n.strangers = slices.DeleteFunc(n.strangers, n.record.knows); len(n.strangers) == 0 {
 		return n.rivalry(n.rival.leads)
 	}
@@ -23,6 +26,6 @@ func (n *Node) outdated() string {
 // sign says who a message is from.
 func (n *Node) sign(to string, m Message) Message {
 	m.From, m.To, m.Founding, m.Voter = n.name(), to, n.record.founding(), n.record.Epoch > 0 && n.record.Votes(n.name())
-	m.System = n.record.System
+	m.System, m.Takeover = n.record.System, n.record.Takeover.Floor
 	return m
 }

@@ -124,6 +124,8 @@ func (n *Node) watchLeader() {
 		return
 	case n.promised == 0:
 		n.suspect("the cluster is new")
+	case n.promised == n.record.Takeover.Floor:
+		n.suspect("takeover")
 	case w.leader == n.name() && w.appoint == nil:
 		n.suspect(n.name() + " has restarted")
 	case n.since(w.heard) >= n.allowedSilence():

@@ -40,8 +40,9 @@ type world struct {
 	noStore  bool
 	embedded bool // see embeddedStore
 
-	linkDown     bool // between the regions
-	editsRegions bool // so the files are no guide to them
+	old          *oldHome // after a takeover
+	linkDown     bool     // between the regions
+	editsRegions bool     // so the files are no guide to them
 
 	opening      map[uint64]announcement // by epoch
 	acknowledged []commit
@@ -207,6 +208,10 @@ func (w *world) update(h *host, u cluster.Update) {
 		}
 	}
 	w.after(500*ms, func() { answer(cluster.Record{}, errStore) })
+	if w.isOld(h) && (w.linkDown || w.chance(0.5)) { // an agent's store may hear of it before its rules do
+		w.updateOld(h, u.Change, answer)
+		return
+	}
 	if !w.reachesStore(h) {
 		return
 	}
@@ -262,6 +267,10 @@ func (w *world) replicate() {
 			continue
 		}
 		for len(s.waiting) > 0 && s.hasQuorum(s.waiting[0].index+1) {
+			if w.isLeftBehind(s.epoch) { // the takeover has given these up
+				s.waiting = s.waiting[1:]
+				continue
+			}
 			w.checkAnnounced(s.waiting[0])
 			w.acknowledged, s.waiting = append(w.acknowledged, s.waiting[0]), s.waiting[1:]
 		}
@@ -277,7 +286,7 @@ func (w *world) replicate() {
 // checkLease is P6 and P7: whatever a proxy may take for the primary shows every
 // acknowledged commit, and no later epoch is open.
 func (w *world) checkLease(h *host) {
-	if h.leaseEnd <= w.now || h.server == nil && !h.orphans {
+	if h.leaseEnd <= w.now || h.server == nil && !h.orphans || w.isLeftBehind(h.leaseEpoch) {
 		return
 	}
 	if h.leaseEpoch < w.record.Epoch {
@@ -291,7 +300,7 @@ func (w *world) checkLease(h *host) {
 // checkOpening is what lets proxies leave the old primary before the new epoch
 // opens. They never go back, and take the first node that they hear of for an epoch.
 func (w *world) checkOpening(h *host, epoch uint64) {
-	if epoch == 0 {
+	if epoch == 0 || w.isLeftBehind(epoch) {
 		return
 	}
 	first, known := w.opening[epoch]
@@ -314,6 +323,10 @@ func (w *world) checkAnnounced(c commit) {
 
 // checkHolds is P1, for a server that begins to serve.
 func (w *world) checkHolds(h *host) {
+	if w.isLeftBehind(h.leaseEpoch) {
+		return
+	}
+	w.checkTakeover(h)
 	for _, c := range w.acknowledged {
 		if c.index >= len(h.disk.log) || h.disk.log[c.index] != c.entry {
 			w.violate("%s serves without the acknowledged commit %d of epoch %d", h.member.Name, c.index, c.entry.epoch)
@@ -324,7 +337,7 @@ func (w *world) checkHolds(h *host) {
 // primary is the host that serves the newest epoch under a live lease, if any.
 func (w *world) primary() *host {
 	for _, h := range w.hosts {
-		if h.leaseEpoch == w.record.Epoch && h.leaseEnd > w.now && h.answers() && h.node != nil && h.node.Snapshot().Serving {
+		if h.leaseEpoch == w.record.Epoch && !w.record.TakingOver() && h.leaseEnd > w.now && h.answers() && h.node != nil && h.node.Snapshot().Serving {
 			return h
 		}
 	}

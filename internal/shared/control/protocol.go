@@ -113,6 +113,8 @@ type Update struct {
 	Epoch   uint64
 	Primary string
 	Nodes   []Node
+	// Takeover is that which Epoch follows, if any. It outranks the epoch, and ends the sessions of an earlier one.
+	Takeover uint64 `json:",omitempty"`
 	// Known names all that the record has ever had as members. It is nil under Patroni.
 	Known   []string      `json:",omitempty"`
 	Echo    time.Duration // Clock of the latest report

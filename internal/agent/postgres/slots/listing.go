@@ -252,7 +252,7 @@ func (k *Keeper) inheritedSlots(ctx context.Context, conn *pgnode.Session) (name
 		if last := history[len(history)-2].Epoch; slot.Epoch < last || cluster.Founds(last, epoch) {
 			if record, err := k.Opts.Record(ctx); err != nil {
 				return nil, err
-			} else if slot.Epoch < record.Epoch || record.Epoch == 0 {
+			} else if slot.Epoch < record.Epoch || record.Epoch == 0 || record.TakingOver() {
 				continue
 			}
 		}

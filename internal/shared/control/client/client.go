@@ -21,6 +21,9 @@ import (
 	"holdfast/internal/shared/wait"
 )
 
+// takeoverMark parts the cluster from the takeover in an announced View.Cluster.
+const takeoverMark = "+"
+
 // Events receives what the agents announce. View and Catalog are called one at a
 // time and must not block. Any may be nil.
 type Events struct {
@@ -56,10 +59,11 @@ type Client struct {
 	cancels    actedOn
 	storing    sync.WaitGroup // see noteVoters
 
-	mu    sync.Mutex
-	view  control.View
-	share share
-	links map[string]*link // by address
+	mu       sync.Mutex
+	view     control.View
+	takeover uint64 // of the view
+	share    share
+	links    map[string]*link // by address
 
 	expected expectation
 	seen     seenVoters
@@ -179,17 +183,20 @@ func (c *Client) announce(u *control.Update) {
 	defer c.announcing.Unlock()
 
 	c.mu.Lock()
-	old, oldDrain := c.view, c.share.drain
+	old, oldDrain, oldTakeover := c.view, c.share.drain, c.takeover
 	if c.leaveUnexpected(); u != nil {
 		c.apply(u)
 	}
 	c.view.Share = c.share.current(time.Since(c.origin))
-	changed := c.view.Cluster != old.Cluster || c.view.Epoch != old.Epoch || c.share.drain != oldDrain || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
+	changed := c.view.Cluster != old.Cluster || c.takeover != oldTakeover || c.view.Epoch != old.Epoch || c.share.drain != oldDrain || c.view.Share != old.Share || !slices.Equal(c.view.Nodes, old.Nodes)
 	if changed {
 		c.view.Grant++
 		c.share.shown(c.view, c.share.drain != oldDrain)
 	}
 	view := c.view
+	if c.takeover != 0 { // no session may go on from before it, any more than from another cluster
+		view.Cluster += takeoverMark + strconv.FormatUint(c.takeover, 10)
+	}
 	c.wakeUrgent()
 	c.mu.Unlock()
 
@@ -207,12 +214,13 @@ func (c *Client) announce(u *control.Update) {
 // apply merges an update into the view. The caller holds c.mu.
 func (c *Client) apply(u *control.Update) {
 	// Another cluster's epochs say nothing about this one's.
-	newer := u.Epoch > c.view.Epoch || u.Cluster != "" && c.view.Cluster != "" && u.Cluster != c.view.Cluster
-	fromPrimary := (newer || u.Epoch == c.view.Epoch) && u.Node == u.Primary
+	order := cmp.Or(cmp.Compare(u.Takeover, c.takeover), cmp.Compare(u.Epoch, c.view.Epoch))
+	newer := order > 0 || u.Cluster != "" && c.view.Cluster != "" && u.Cluster != c.view.Cluster
+	fromPrimary := (newer || order == 0) && u.Node == u.Primary
 	if u.Epoch == 0 || !newer && !fromPrimary || !c.believes(u) {
 		return
 	}
-	c.view.Cluster = cmp.Or(u.Cluster, c.view.Cluster)
+	c.view.Cluster, c.takeover = cmp.Or(u.Cluster, c.view.Cluster), u.Takeover
 	var voters []string
 	nodes := slices.Clone(u.Nodes)
 	for i, n := range nodes {

@@ -47,7 +47,7 @@ func (c *Client) Reconfigure(cfg control.ClientConfig) error {
 // leaveUnexpected forgets a cluster that the credential no longer names.
 func (c *Client) leaveUnexpected() {
 	if named := c.expected.Cluster; named != "" && c.view.Epoch != 0 && c.view.Cluster != "" && c.view.Cluster != named {
-		c.view = control.View{Cluster: named, Grant: c.view.Grant}
+		c.view, c.takeover = control.View{Cluster: named, Grant: c.view.Grant}, 0
 		c.share.until, c.share.seq, c.share.drain = 0, 0, 0
 		c.renewReach()
 	}

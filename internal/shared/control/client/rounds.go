@@ -5,13 +5,15 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 
 	"holdfast/internal/shared/control"
 )
 
 // DialVoter opens the connection for rounds to a node's agent, as a *tls.Conn over dial's connection.
 func (c *Client) DialVoter(ctx context.Context, v control.View, node string, dial control.DialFunc) (net.Conn, error) {
-	conn, err := control.OpenStream(ctx, dial, c.tls, v.AgentAddr(node), control.PathRounds+"?"+url.Values{"cluster": {v.Cluster}}.Encode())
+	cluster, _, _ := strings.Cut(v.Cluster, takeoverMark)
+	conn, err := control.OpenStream(ctx, dial, c.tls, v.AgentAddr(node), control.PathRounds+"?"+url.Values{"cluster": {cluster}}.Encode())
 	if err != nil {
 		return nil, err
 	}

@@ -392,6 +392,7 @@ func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake 
 			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain,
 			Echo: m.last.Clock, Cancels: m.cancels, Cancelled: m.cancelled, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
 			Polls: m.polls, Habit: f.habit, Cluster: f.state.Cluster, Trial: f.state.Trial, Known: f.state.Known,
+			Takeover: f.state.Takeover.Of(f.state.Epoch),
 		}
 		m.cancels, m.polls, m.catalog, m.updated = nil, nil, false, time.Now()
 		f.mu.Unlock()

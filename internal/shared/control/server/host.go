@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 )
@@ -26,12 +27,13 @@ type Host interface {
 type State struct {
 	// Epoch is the newest that is known to have opened, which it does once a
 	// barrier has committed in it. It is zero before the first, and never decreases.
-	Epoch   uint64
-	Primary string // the primary of that epoch
-	Cluster string // see control.Update
-	Trial   bool   // likewise
-	Nodes   []control.Node
-	Known   []string // see control.Update
+	Epoch    uint64
+	Primary  string // the primary of that epoch
+	Cluster  string // see control.Update
+	Trial    bool   // likewise
+	Nodes    []control.Node
+	Known    []string // see control.Update
+	Takeover cluster.Takeover
 	// Opening is a later epoch, for which this node's server has been promoted. It
 	// may never open, but none before it can commit again. Zero if there is none.
 	Opening uint64
