@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/checkpoint"
+	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -16,20 +18,55 @@ import (
 // against servers that allocate nothing.
 type treadmill struct {
 	*simulation
-	sessions  []*Session
-	links     []*pipe
-	request   []byte
-	replies   [256][]byte // by the type of message that they answer
-	answer    control.Frontier
-	buffer    []byte
-	afterTurn func() // may be nil
+	sessions []*Session
+	links    []*treadLink
+	request  []byte
+	replies  [256][]byte // by the type of message that they answer
+	answer   control.Frontier
+	buffer   []byte
+	touched  []*treadLink
+	record   []byte
+	saved    int // checkpoints
+}
+
+// treadLink is kept as the event loop would keep it.
+type treadLink struct {
+	*pipe
+	m       *treadmill
+	s       *Session
+	slot    *checkpoint.Slot
+	touched bool
+}
+
+func (l *treadLink) Keep() *checkpoint.Slot {
+	l.slot = l.m.relay.keeping.arena.NewSlot()
+	return l.slot
+}
+
+func (l *treadLink) Touch() {
+	if !l.touched {
+		l.touched, l.m.touched = true, append(l.m.touched, l)
+	}
+}
+
+func (l *treadLink) Write(p []byte) {
+	l.pipe.Write(p)
+	l.Touch()
+}
+
+func (m *treadmill) checkpoint() {
+	for _, l := range m.touched {
+		m.record, l.touched = l.slot.Commit(l.s.Checkpoint(m.record[:0])), false
+	}
+	m.saved, m.touched = m.saved+len(m.touched), m.touched[:0]
+	m.relay.keeping.arena.EndTurn()
 }
 
 const pointRead = "select * from t where id = 7"
 
 var hotRequests = map[string][]byte{
 	"simple":   encode(&pgproto3.Query{String: pointRead}),
-	"prepared": encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}),
+	"prepared": encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}, &pgproto3.Sync{}),
 	"extended": encode(&pgproto3.Parse{Query: pointRead}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}),
 	"write":    encode(&pgproto3.Bind{PreparedStatement: "w"}, &pgproto3.Execute{}, &pgproto3.Sync{}),
 }
@@ -40,7 +77,7 @@ func newTreadmill(t testing.TB, sessions int, request []byte) *treadmill {
 	for range sessions {
 		s, link := m.connect()
 		s.Receive(encode(&pgproto3.Parse{Name: "s", Query: pointRead}, &pgproto3.Parse{Name: "w", Query: "insert into t values (1)"}, &pgproto3.Sync{}))
-		m.sessions, m.links = append(m.sessions, s), append(m.links, link)
+		m.sessions, m.links = append(m.sessions, s), append(m.links, &treadLink{pipe: link, m: m, s: s})
 	}
 	for range 3 {
 		for _, s := range m.sessions {
@@ -49,6 +86,11 @@ func newTreadmill(t testing.TB, sessions int, request []byte) *treadmill {
 		for len(m.relay.active) > 0 {
 			m.turn(1)
 		}
+	}
+	m.relay.KeepIn(checkpoint.NewArena(make([]byte, 12<<20), func([]byte) {}), func(Login) []byte { return nil })
+	for _, l := range m.links {
+		l.s.client = outbox.To(l)
+		l.s.startKeeping()
 	}
 	done := wire.AppendText(nil, wire.CommandComplete, "SELECT 0")
 	m.replies = [256][]byte{
@@ -64,13 +106,14 @@ func newTreadmill(t testing.TB, sessions int, request []byte) *treadmill {
 func (m *treadmill) round() {
 	for i, s := range m.sessions {
 		m.links[i].out = m.links[i].out[:0]
+		m.links[i].Touch()
 		s.Receive(m.request)
 	}
+	defer m.checkpoint()
 	for len(m.relay.active) > 0 {
 		m.now += 200 * time.Microsecond
-		if m.relay.Turn(); m.afterTurn != nil {
-			m.afterTurn()
-		}
+		m.relay.Turn()
+		m.checkpoint()
 		for _, s := range m.servers {
 			if len(s.out) == 0 {
 				continue
@@ -106,7 +149,7 @@ func TestHotPathDoesNotAllocate(t *testing.T) {
 
 // BenchmarkRequest is the cost of the rules alone, without any system call.
 func BenchmarkRequest(b *testing.B) {
-	const sessions = 1000
+	const sessions = 64
 	for name, request := range hotRequests {
 		b.Run(name, func(b *testing.B) {
 			m := newTreadmill(b, sessions, request)
@@ -114,6 +157,7 @@ func BenchmarkRequest(b *testing.B) {
 				m.round()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*sessions), "ns/request")
+			b.ReportMetric(float64(m.saved)/float64((b.N+1)*sessions), "checkpoints/request")
 		})
 	}
 }
