@@ -40,12 +40,13 @@ type tape struct {
 // Slot is what is kept of one connection. Changes count from the next Commit.
 // One that has run out of room, or has been closed, holds nothing and ignores all calls.
 type Slot struct {
-	arena  *Arena
-	cell   *cell // nil if it holds nothing
-	at     uint32
-	record block
-	tapes  [tapes]tape
-	shares []*shared
+	arena   *Arena
+	cell    *cell // nil if it holds nothing
+	at      uint32
+	changed bool // see Changed
+	record  block
+	tapes   [tapes]tape
+	shares  []*shared
 }
 
 // shared is a value that is stored once for all slots.
@@ -86,9 +87,13 @@ func (s *Slot) KeepScratch(buffer []byte) {
 // Len returns the length of a tape.
 func (s *Slot) Len(which Tape) int { return int(s.tapes[which].length - s.tapes[which].trimmed) }
 
+// Changed reports whether it needs a Commit before the turn ends. Output that the socket has taken can be trimmed without one.
+func (s *Slot) Changed() bool { return s.changed }
+
 // Append adds to a tape.
 func (s *Slot) Append(which Tape, p []byte) {
 	t := &s.tapes[which]
+	s.changed = true
 	if s.cell == nil || len(p) == 0 || int(t.length)+len(p) > int(t.size) && !s.grow(t, len(p)) {
 		return
 	}
@@ -117,6 +122,7 @@ func (s *Slot) grow(t *tape, more int) bool {
 
 // Trim leaves at most the last n bytes of a tape.
 func (s *Slot) Trim(which Tape, n int) {
+	s.changed = s.changed || which != Output
 	if t := &s.tapes[which]; n == 0 {
 		s.arena.retire(t.block)
 		*t = tape{}
@@ -145,7 +151,7 @@ func (s *Slot) Share(value []byte) Shared {
 		a.shared[key] = v
 	}
 	v.users++
-	s.shares = append(s.shares, v)
+	s.shares, s.changed = append(s.shares, v), true
 	return Shared{v.at, v.length, v.sum}
 }
 
@@ -160,7 +166,7 @@ func (s *Slot) Unshare() {
 			s.arena.retire(v.block)
 		}
 	}
-	s.shares = nil
+	s.shares, s.changed = nil, true
 }
 
 // Commit makes the tapes as they are now, and the record, what a successor finds. It appends to record.
@@ -169,6 +175,7 @@ func (s *Slot) Commit(record []byte) []byte {
 		return record
 	}
 	length := len(record)
+	s.changed = false
 	for i := range s.tapes {
 		if t := &s.tapes[i]; t.length == 0 {
 			record = append(record, 0)

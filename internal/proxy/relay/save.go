@@ -30,6 +30,22 @@ type keeping struct {
 	scratch []byte
 	retryAt time.Duration // see keepAgain
 	early   cancels.Early
+
+	origin   time.Time // of World.Now, by World.Clock
+	originAt time.Duration
+}
+
+// keptClocks spares each checkpoint the reading of both clocks. It stands at the relay's last tick.
+type keptClocks Relay
+
+func (c *keptClocks) Now() time.Duration { return c.now }
+
+func (c *keptClocks) Clock() time.Time {
+	k := &c.keeping
+	if c.now-k.originAt >= sweepEvery || k.origin.IsZero() {
+		k.origin, k.originAt = c.world.Clock().Add(-c.world.Now()).Round(0), c.now
+	}
+	return k.origin.Add(c.now)
 }
 
 // Login is what the sessions of a class have in common.
@@ -118,7 +134,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	if w != nil {
 		in = w.journal.In
 	}
-	k.NoteIdleness(&p, s.readyAt, !s.request.UnderWay() && (w == nil || len(w.unread()) == 0), s.r.world)
+	k.NoteIdleness(&p, s.readyAt, !s.request.UnderWay() && (w == nil || len(w.unread()) == 0), (*keptClocks)(s.r))
 	k.SaveInput(&p, in)
 	k.BelongsTo(s.class, &s.r.keeping.logins)
 	head := takeover.Head{Inherited: s.inherited, Unheard: s.unheard}
@@ -180,7 +196,7 @@ func (s *Session) waitSoFar() takeover.Wait {
 	r, w := s.r, s.w
 	gated, queued := w.wait == flow.ForPrimary, w.wait == flow.ForBackend || w.wait == flow.ForPin || w.wait == flow.ForHub
 	paused := (gated || queued) && r.isPaused(s.class.db)
-	return takeover.Wait{Request: s.timing(), Clocks: r.world, HasBackend: s.backend != nil, Gated: gated && !paused, Queued: queued && !paused}
+	return takeover.Wait{Request: s.timing(), Clocks: (*keptClocks)(r), HasBackend: s.backend != nil, Gated: gated && !paused, Queued: queued && !paused}
 }
 
 // heldByProcess names state of the session's that no successor can have, if there is any.

@@ -101,7 +101,7 @@ func (s *Session) forward(msg []byte) *expect {
 
 func (s *Session) expect(kind byte, role exchange.Role) *expect {
 	w, b := s.w, s.backend
-	s.kept.SentTo(b)
+	s.kept.SentTo(b, b.replica)
 	e := b.queue.Push()
 	*e = expect{
 		s: s, sent: kind, role: role, simple: w.Script.Active(),

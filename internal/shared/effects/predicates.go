@@ -19,7 +19,17 @@ func IsBare(st *Statement) bool {
 
 // AnyOf reports whether one of the statements has one of the flags.
 func AnyOf(stmts []Statement, flags Flags) bool {
-	return slices.ContainsFunc(stmts, func(st Statement) bool { return st.Flags&flags != 0 })
+	return Any(stmts, func(st *Statement) bool { return st.Flags&flags != 0 })
+}
+
+// Any is slices.ContainsFunc without a copy of each statement, which has over 500 bytes.
+func Any(stmts []Statement, is func(*Statement) bool) bool {
+	for i := range stmts {
+		if is(&stmts[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // AnyQuery reports whether the server takes the snapshot for one of the statements.

@@ -141,9 +141,12 @@ func (r *Reader) Bytes(n int) []byte {
 // String takes a terminated string and drops the terminator.
 func (r *Reader) String() []byte {
 	n := bytes.IndexByte(r.Rest, 0)
-	r.Unterminated = r.Unterminated || n < 0 && !r.Short
-	p := r.Bytes(n)
-	r.Bytes(1)
+	if n < 0 {
+		r.Rest, r.Short, r.Unterminated = nil, true, r.Unterminated || !r.Short
+		return nil
+	}
+	p := r.Rest[:n:n]
+	r.Rest = r.Rest[n+1:]
 	return p
 }
 

@@ -101,7 +101,7 @@ func (h *History) ThrowAway(changes *session.Delta, executed, told bool) {
 
 // NoteMade adds names that such an attempt has made, or may have, and that its changes lack.
 func (h *History) NoteMade(made, mayMake []string) {
-	h.made = takeover.MadeNames{Made: slices.Concat(h.made.Made, made), MayMake: slices.Concat(h.made.MayMake, mayMake)}
+	h.made = takeover.MadeNames{Made: append(slices.Clip(h.made.Made), made...), MayMake: append(slices.Clip(h.made.MayMake), mayMake...)}
 }
 
 // Save adds the history to a checkpoint, together with the changes of the present attempt.

@@ -1,7 +1,7 @@
 // Package takeover is what a session's checkpoint holds, how it is encoded, and what the next worker makes of it.
 //
 // A session outlives its process by a checkpoint, which is written at the end of each turn in which it has
-// done something, and before anything of that turn is sent. So a successor knows of every reply that the client
+// done something that others can see, and before anything of that turn is sent. So a successor knows of every reply that the client
 // can have had, and of every commit that a server can have had.
 //
 // The session's values are logged between transactions. Within one, only what its client has been told is.
@@ -83,10 +83,18 @@ func (k *Kept[C, B]) Received(n int) {
 	}
 }
 
-// SentTo follows a message to a backend.
-func (k *Kept[C, B]) SentTo(b B) {
+// SentTo follows a message to a backend. unseen is as for Moved.
+func (k *Kept[C, B]) SentTo(b B, unseen bool) {
 	if k != nil {
 		k.backend = b
+		k.Moved(unseen)
+	}
+}
+
+// Moved follows any progress. unseen says that it leaves no trace on a server, so that the last checkpoint
+// stays true until the client is sent something: a successor would only do that work again.
+func (k *Kept[C, B]) Moved(unseen bool) {
+	if k != nil && (!unseen || k.slot.Changed()) {
 		k.link.Touch()
 	}
 }
@@ -95,7 +103,6 @@ func (k *Kept[C, B]) SentTo(b B) {
 func (k *Kept[C, B]) SetRunning(running bool) {
 	if k != nil {
 		k.slot.SetRunning(running)
-		k.link.Touch()
 	}
 }
 
