@@ -19,7 +19,7 @@ import (
 // parked or the request has failed.
 func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte) bool {
 	r, w := s.r, s.w
-	if !s.take(flow.RaiseWith(w.lost.Cause())) {
+	if w.meet(q, stmts); !s.take(flow.RaiseWith(w.lost.Cause())) {
 		return false
 	}
 	if w.dead() {
@@ -32,7 +32,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		w.query = q
 		s.countAgainstTables(q)
 	}
-	if !s.checkedBefore(stmts) || !s.judged(q, stmts) {
+	if !s.short() && !s.checkedBefore(stmts) || !s.judged(q, stmts) {
 		return false
 	}
 	if !s.take(flow.If(s.locks.Claim() != nil || s.yieldsToReplays(stmts), flow.WaitAtGate)) {
@@ -41,26 +41,40 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if len(stmts) > 0 && !s.take(w.checkCancel()) {
 		return false
 	}
-	if !s.take(flow.If(s.backend == nil, flow.FindBackend)) || !s.take(flow.RefuseWith(limits.Names(stmts, bind))) {
+	if !s.take(flow.If(s.backend == nil, flow.FindBackend)) {
+		return false
+	}
+	short := s.short()
+	if !short && !s.take(flow.RefuseWith(limits.Names(stmts, bind))) {
 		return false
 	}
 	s.putBackBefore(stmts, bind != nil && len(bind) == 0)
 	if (w.delegate != nil || w.reads.Detached()) && !s.take(s.checkVisible()) || !s.take(s.askDoubts(stmts, bind)) {
 		return false
 	}
-	s.noteReads(stmts, bind)
-	needing := s.needing()
-	if !s.take(s.checkSnapshot(stmts)) || !s.take(s.checkFit(needing, stmts, bind)) || !s.take(s.backend.reuse.CheckCompiled(needing, stmts)) || !s.take(s.backend.checkRoom()) {
+	if s.noteReads(stmts, bind); !s.take(s.checkSnapshot(stmts)) {
 		return false
 	}
-	if !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) {
+	if short && w.started {
+		if !s.take(s.checkNames(stmts, bind)) {
+			return false
+		}
+	} else if needing := s.needing(); !s.take(s.checkFit(needing, stmts, bind)) || !s.take(s.backend.reuse.CheckCompiled(needing, stmts)) {
+		return false
+	}
+	if !s.take(s.backend.checkRoom()) || !s.take(s.checkTerms(stmts)) || !s.take(s.checkCursors(stmts, bind)) {
 		return false
 	}
 	// No row may be half passed on while statements commit, or act outside the transaction.
-	if _, _, flags := s.needsOf(stmts); flags&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 && !s.take(s.checkRows()) {
+	if !short {
+		if _, _, flags := s.needsOf(stmts); flags&(effects.OwnTransaction|effects.Outside|effects.Unparsed) != 0 && !s.take(s.checkRows()) {
+			return false
+		}
+	}
+	if !s.backend.login.Exact() && !s.take(s.backend.login.CheckDefaults(s.outline(), stmts, bind)) {
 		return false
 	}
-	if !s.backend.login.Exact() && !s.take(s.backend.login.CheckDefaults(s.outline(), stmts, bind)) || !s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind)) {
+	if !short && (!s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind))) {
 		return false
 	}
 	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold || w.reads.Locks()); !w.journal.Verifying() {
@@ -76,10 +90,10 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 		if w.history.RanBefore() && w.snapshot && !w.plan.OnlyReads() {
 			return s.take(flow.GiveUpWith(failure.NotReplayed(replay.SnapshotIsolation))) // the server's default has changed
 		}
-	} else if s.backend.reuse.Admit(s.needing(), &s.backend.checks.Checks, stmts, bind) {
+	} else if !short && s.backend.reuse.Admit(s.needing(), &s.backend.checks.Checks, stmts, bind) {
 		s.runAheadOf(stmts, s.discardPlans)
 	}
-	if !s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind)) {
+	if !s.short() && (!s.take(s.checkSchemaRights(stmts, bind)) || !s.take(s.askUnnamed(stmts, bind))) {
 		return false
 	}
 	w.tenure.Entered(r.frontier.Latest.Safe)

@@ -136,7 +136,8 @@ func (s *Session) bind(msg []byte) {
 	if local {
 		defer s.answer(wire.BindComplete)
 	} else {
-		if !s.typesKeepSettings(st, q.Statements) || !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.readyToIntrospect(q.Statements) {
+		w.meet(q, q.Statements)
+		if !s.typesKeepSettings(st, q.Statements) || !s.short() && !s.comesFirst(q.Statements) || !s.keepsStartup(q.Statements, msg) || !s.short() && !s.readyToIntrospect(q.Statements) {
 			return
 		}
 		w.executing = st
@@ -144,7 +145,7 @@ func (s *Session) bind(msg []byte) {
 		if ok {
 			bound.Plan, ok = s.planBound(st, q.Statements, msg)
 		}
-		if !ok || !s.lendNeeds(q.Statements, msg) {
+		if !ok || !s.short() && !s.lendNeeds(q.Statements, msg) {
 			return
 		}
 		if text := s.textToBind(s.guardedBind(bound.Plan.Rewritten(), q.Statements), st, q.Statements); text != nil {
@@ -156,7 +157,9 @@ func (s *Session) bind(msg []byte) {
 			s.askFacts(w.tenure.TakeSight(&q.Statements[0], s.asAttempt()), 0)
 		}
 		s.note(q.Statements)
-		s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])
+		if !s.short() {
+			s.noteUnexecuted(q.Statements, msg, w.unread()[len(msg):])
+		}
 		w.tenure.BoundTypes(st.Types)
 		s.noteSample(q, st, body.Rest)
 		if len(name) == 0 && alias != keptStatement {
@@ -266,6 +269,7 @@ func (s *Session) execute(msg []byte) {
 	} else if s.executeCursor(msg, name, limit) {
 		return
 	}
+	w.meet(bound.Query, stmts)
 	lock := s.lockStepOf(stmts, bound.Bind)
 	if lock != nil && lock.IsLockStatement() && bound.Sent() {
 		lock = nil // the first Execute has made its calls
@@ -287,7 +291,9 @@ func (s *Session) execute(msg []byte) {
 	if len(stmts) == 1 && stmts[0].Needs&effects.Notifies != 0 && !bound.Sent() && !bound.Statement.SQL {
 		s.copyNotification(&stmts[0], bound.Statement.Written(), bound.Bind, bound.Statement.ParameterTypes(), bound.Statement.Parsed.Lexing)
 	}
-	s.followIntrospection(stmts)
+	if !s.short() {
+		s.followIntrospection(stmts)
+	}
 	if len(stmts) == 0 {
 		return
 	}

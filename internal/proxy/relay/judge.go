@@ -274,6 +274,7 @@ func (s *Session) lacksSettings(stmts []effects.Statement) (lacks bool) {
 // noteLate is note for statements that have run.
 func (s *Session) noteLate(stmts []effects.Statement) {
 	w := s.w
+	w.meet(nil, stmts)
 	for _, st := range stmts {
 		for _, set := range st.Sets {
 			s.backend.reuse.Define(set.Name)

@@ -33,7 +33,9 @@ func (s *Session) note(stmts []effects.Statement) {
 		if w.flags&effects.Schema != 0 || st.Validates {
 			s.backend.reuse.MakePrivate() // the catalog does not show what it may have left there
 		}
-		s.backend.reuse.NoteSoil(s.needing(), st, w.made.Anything())
+		if !s.short() {
+			s.backend.reuse.NoteSoil(s.needing(), st, w.made.Anything())
+		}
 		flags |= w.made.Beyond(st, w.flags, s.pin, s.class.db.Analyzer())
 		if st.MayCommit && flags&effects.Opaque != 0 {
 			w.judgement.RanUnknownProcedure()
@@ -90,7 +92,9 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 			s.noteRan(body, nil)
 		}
 		w.snapshotTaken = w.snapshotTaken || effects.TakesSnapshot(st)
-		s.noteSettings(st, bind)
+		if !s.short() {
+			s.noteSettings(st, bind)
+		}
 		s.needCheck(st)
 		s.noteDraws(st)
 		w.noteSchemaAsked(st)
@@ -103,7 +107,9 @@ func (s *Session) noteRan(stmts []effects.Statement, bind []byte) {
 		if len(st.Gets) > 0 {
 			s.customs().NoteComputedReads(st)
 		}
-		s.noteUnnamed(st, bind)
+		if !s.short() {
+			s.noteUnnamed(st, bind)
+		}
 	}
 }
 

@@ -34,7 +34,10 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	if reuse.Pins(s.pin, w.flags, stmts) {
 		s.backend.reuse.NotePinHabits(s.needing(), stmts, bind)
 	}
-	s.heedReload(stmts, bind)
+	short := s.short()
+	if !short {
+		s.heedReload(stmts, bind)
+	}
 	var facts probe.Facts
 	if w.HasBlock() && len(stmts) > 0 && (bind == nil || len(bind) > 0) {
 		facts = w.tenure.AskBefore(stmts, s.asAttempt())
@@ -46,8 +49,10 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 	if outline.NamesSettings(stmts) {
 		s.backend.loadModules((*sender)(s), s.backend.reuse.Unloaded(s.needing(), stmts, bind, false), exchange.Support)
 	}
-	s.returnCursors(stmts, bind, false)
-	s.lend(stmts, bind)
+	if !short || len(stmts) > 0 {
+		s.returnCursors(stmts, bind, false)
+		s.lend(stmts, bind)
+	}
 }
 
 // sendAtRequestEnd asks what a failover would need to know of a transaction that stays

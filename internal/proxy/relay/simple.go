@@ -105,7 +105,7 @@ func (s *Session) runPiece() {
 		return
 	}
 	plan, ok := s.planPiece(stmts)
-	if !ok || !s.lendNeeds(stmts, nil) || !s.take(w.checkValues(plan, &s.sequences)) {
+	if !ok || !s.short() && !s.lendNeeds(stmts, nil) || !s.take(w.checkValues(plan, &s.sequences)) {
 		return
 	}
 	if !w.inBlock() {
@@ -138,7 +138,9 @@ func (s *Session) runPiece() {
 	s.afterExecute(stmts)
 	s.sentLockStep(lock, stmts)
 	s.copyCursor(stmts, c.Text())
-	s.followIntrospection(stmts)
+	if !s.short() {
+		s.followIntrospection(stmts)
+	}
 	switch {
 	case last && !w.flight.Open() && replayqueue.LeavesBlockAsItIs(&stmts[0]) && w.runsAhead(w.Pos()):
 		s.w.runAhead(s.backend)

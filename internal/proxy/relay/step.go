@@ -8,10 +8,10 @@ import (
 )
 
 // take carries a step out. If it returns false, the session is parked or starts over, or the request has failed.
-func (s *Session) take(next flow.Step) bool {
+func (s *Session) take(next flow.Step) bool { return next.Kind == flow.Proceed || s.carryOut(next) }
+
+func (s *Session) carryOut(next flow.Step) bool {
 	switch next.Kind {
-	case flow.Proceed:
-		return true
 	case flow.WaitFor:
 		switch next.Until {
 		case flow.ForReplies:

@@ -132,6 +132,7 @@ type attempt struct {
 	flags         effects.Flags // of all its statements
 	before        risks         // as they were before the latest Query
 	query         *effects.Query
+	unusual       bool // it has met a statement that is not ordinary
 	executed      bool // a statement has been bound
 	snapshotTaken bool // by a statement, so that a query of the proxy's changes nothing
 	snapshot      bool // it is repeatable read or serializable

@@ -70,7 +70,7 @@ func newSimulation(t testing.TB, seed uint64, share int) *simulation {
 		view: control.View{Epoch: 1, Primary: "a", Share: share, Nodes: []control.Node{{Name: "a"}, {Name: "b"}}},
 	}
 	w.relay = New(Config{
-		ReplicaReads: true, ReplicaWait: 10 * time.Millisecond, StackDepth: 4, Hold: 10 * time.Second, QueueTimeout: 10 * time.Second,
+		FullPath: seeded.FullPath(t), ReplicaReads: true, ReplicaWait: 10 * time.Millisecond, StackDepth: 4, Hold: 10 * time.Second, QueueTimeout: 10 * time.Second,
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 16, BackendStatements: 12, MaxJournal: 1 << 12, MaxJournals: 1 << 20, MaxMemory: 1 << 30,
 	}, w, slog.New(slog.NewTextHandler(&w.errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
 	w.relay.SetView(w.view)

@@ -233,6 +233,7 @@ type Query struct {
 
 	basis atomic.Pointer[basis] // nil if it holds for any catalog
 
+	ordinary  atomic.Uint32 // see Ordinary
 	timeInput atomic.Uint32 // see MayMakeTimeFromText
 }
 

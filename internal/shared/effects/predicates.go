@@ -1,7 +1,6 @@
 package effects
 
 import (
-	"slices"
 	"strings"
 )
 
@@ -63,17 +62,17 @@ const ConstantNeeds = OwnPID | PIDSetting | Notifies | Subscribes
 
 // ProvenReads reports whether each of the statements is a ProvenRead.
 func ProvenReads(stmts []Statement) bool {
-	return !slices.ContainsFunc(stmts, func(st Statement) bool { return !ProvenRead(&st) })
+	return !Any(stmts, func(st *Statement) bool { return !ProvenRead(st) })
 }
 
 // RunsCode reports whether one of its statements does.
 func (q *Query) RunsCode() bool {
-	return slices.ContainsFunc(q.Statements, func(st Statement) bool { return st.RunsCode })
+	return Any(q.Statements, func(st *Statement) bool { return st.RunsCode })
 }
 
 // Declares reports whether one of its statements does.
 func (q *Query) Declares() bool {
-	return slices.ContainsFunc(q.Statements, func(st Statement) bool { return len(st.Declares) > 0 })
+	return Any(q.Statements, func(st *Statement) bool { return len(st.Declares) > 0 })
 }
 
 // StartsWith reports whether a text begins with a word, in any case.

@@ -27,8 +27,8 @@ func (w *walker) settleQueryText(s *Statement) {
 
 // ShowsText reports whether running the statements may call current_query().
 func ShowsText(statements []Statement) bool {
-	executes := slices.ContainsFunc(statements, func(st Statement) bool { return st.Kind == Execute })
-	return slices.ContainsFunc(statements, func(st Statement) bool { return st.ShowsText && (st.Kind != Prepare || executes) })
+	executes := Any(statements, func(st *Statement) bool { return st.Kind == Execute })
+	return Any(statements, func(st *Statement) bool { return st.ShowsText && (st.Kind != Prepare || executes) })
 }
 
 // Replaced is the Needs for which Rewrite changes a text.

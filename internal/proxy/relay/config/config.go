@@ -15,7 +15,8 @@ type Config struct {
 	Proxy     uint32            // see control.ProxyNumber; it must never change
 	AuthorKey control.AuthorKey // nor must this
 
-	DrawPID func(n uint32) uint32 // in place of rand.Uint32N, for a simulation that must repeat; or nil
+	DrawPID  func(n uint32) uint32 // in place of rand.Uint32N, for a simulation that must repeat; or nil
+	FullPath bool                  // no check is left out for an ordinary statement, so that a simulation can compare
 
 	Zone                string // whose replicas are preferred, if any
 	ReplicaReads        bool

@@ -32,14 +32,18 @@ const (
 // IsUnlimited reports whether the wait is for the server or the client, whose time counts against no deadline.
 func (w Wait) IsUnlimited() bool { return w <= ForRoom }
 
-// Step is a check's answer. The zero value is to proceed.
+// Step is a check's answer. The zero value is to proceed. It is small enough for registers, since a request has dozens.
 type Step struct {
 	Kind  Kind
 	Until Wait        // of WaitFor
-	Needs Needs       // that a Restart adds to the transaction's
 	Err   *wire.Error // of Raise, Refuse and GiveUp
+	*More             // of Restart and Expose
+}
 
-	Exposing exposure.Needs // of Expose
+// More is the rest of a step.
+type More struct {
+	Needs    Needs // that a Restart adds to the transaction's
+	Exposing exposure.Needs
 }
 
 // Kind is what a step asks for.
@@ -64,14 +68,14 @@ const (
 )
 
 func WaitUntil(event Wait) Step   { return Step{Kind: WaitFor, Until: event} }
-func RestartWith(more Needs) Step { return Step{Kind: Restart, Needs: more} }
+func RestartWith(more Needs) Step { return Step{Kind: Restart, More: &More{Needs: more}} }
 
 // ExposeFor proceeds if nothing is needed.
 func ExposeFor(needs exposure.Needs) Step {
 	if !needs.Any() {
 		return Step{}
 	}
-	return Step{Kind: Expose, Exposing: needs}
+	return Step{Kind: Expose, More: &More{Exposing: needs}}
 }
 
 // RaiseWith, RefuseWith and GiveUpWith proceed if e is nil.

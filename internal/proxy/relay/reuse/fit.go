@@ -88,5 +88,5 @@ func (b *Backend) CheckTempBuffers(r *Request, held *session.Settings, stmts []e
 
 // UsesUpBackend reports whether statements may leave what nobody can name, or run code that makes a temporary object.
 func UsesUpBackend(stmts []effects.Statement) bool {
-	return effects.AnyOf(stmts, effects.Opaque) || slices.ContainsFunc(stmts, func(st effects.Statement) bool { return mayMakeTemporary(&st) && !makesTempSchema(&st) })
+	return effects.AnyOf(stmts, effects.Opaque) || effects.Any(stmts, func(st *effects.Statement) bool { return mayMakeTemporary(st) && !makesTempSchema(st) })
 }

@@ -81,9 +81,12 @@ func BeginsTempSchema(first *effects.Query) bool {
 	if first == nil {
 		return false
 	}
-	stmts := first.Statements
-	i := slices.IndexFunc(stmts, func(st effects.Statement) bool { return !effects.OpensBlock(&st) && !effects.IsBare(&st) })
-	return i >= 0 && makesTempSchema(&stmts[i])
+	for i := range first.Statements {
+		if st := &first.Statements[i]; !effects.OpensBlock(st) && !effects.IsBare(st) {
+			return makesTempSchema(st)
+		}
+	}
+	return false
 }
 
 // LikesTempSchema reports whether the session had better leave the other backends to those who need them.

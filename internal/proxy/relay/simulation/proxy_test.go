@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
+	"holdfast/internal/tools/testkit/seeded"
 )
 
 const hold = 10 * time.Second
@@ -34,7 +35,7 @@ type proxy struct {
 func (w *world) newProxy(share int) *proxy {
 	p := &proxy{w: w, share: share}
 	cfg := relay.Config{
-		ReplicaReads: true, RetakeUnprovenLocks: !w.provesDeaths, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
+		FullPath: seeded.FullPath(w.t), ReplicaReads: true, RetakeUnprovenLocks: !w.provesDeaths, ReplicaWait: 10 * time.Millisecond, StackDepth: w.pick(4, 16), Hold: hold, QueueTimeout: hold,
 		MaxClients: 1000, MaxMessage: 1 << 20, MaxSettings: 16, MaxStatements: 256, BackendStatements: w.pick(16, 64),
 		MaxJournal: w.pick(4<<10, 4<<20), MaxJournals: 1 << 28, MaxMemory: 1 << 30,
 	}

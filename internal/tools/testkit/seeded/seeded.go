@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -16,7 +17,13 @@ var (
 	// Schedules is how many seeds a simulation runs, or a multiple of that.
 	Schedules = flag.Int("schedules", usualSchedules, "number of seeded schedules to simulate")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first of them")
+	comparing = flag.Uint64("compare-every", 11, "one schedule in so many runs again on the relay's full path")
 )
+
+const fullPath = "full-path"
+
+// FullPath reports whether a schedule is being run again, by a relay that must leave no check out.
+func FullPath(t testing.TB) bool { return strings.HasSuffix(t.Name(), "/"+fullPath) }
 
 // Totals counts how often each thing has happened.
 type Totals map[string]int
@@ -32,6 +39,13 @@ func Each(t *testing.T, count int, wanted []string, run func(t *testing.T, seed 
 			seen[i] = Totals{}
 			digests[i] = run(t, seed, seen[i])
 			t.Logf("schedule digest %016x", digests[i])
+			if seed%*comparing == 0 {
+				t.Run(fullPath, func(t *testing.T) {
+					if full := run(t, seed, Totals{}); full != digests[i] {
+						t.Errorf("the relay's short path has changed the messages: without it the digest is %016x", full)
+					}
+				})
+			}
 		})
 	}
 	t.Cleanup(func() {
