@@ -12,10 +12,23 @@ func (s *Session) author() commit.Author {
 	return commit.Author{Proxy: s.r.cfg.Proxy, Key: s.r.cfg.AuthorKey, PID: s.key.PID, Address: s.address}
 }
 
-// appendToken gives the token of the session's commit.
-func (s *Session) appendToken(dst []byte) []byte {
-	return s.author().Sign(s.r.tokens.AppendSecret(dst, s.w.commit.Token), s.w.commit.From)
+// signedToken is the latest that a session has needed. A marker and each checkpoint have it, and signing is costly.
+type signedToken struct {
+	number uint64
+	text   []byte
 }
+
+// token returns that of the session's commit, which is valid until its next.
+func (s *Session) token() []byte {
+	t, c := &s.w.token, &s.w.commit
+	if t.number != c.Token || t.text == nil {
+		t.number, t.text = c.Token, s.author().Sign(s.r.tokens.AppendSecret(t.text[:0], c.Token), c.From)
+	}
+	return t.text
+}
+
+// appendToken copies it.
+func (s *Session) appendToken(dst []byte) []byte { return append(dst, s.token()...) }
 
 func (s *Session) namePreparer(stmts []effects.Statement) {
 	if r, w := s.r, s.w; commit.PreparesWrites(stmts, w.flags) && w.inBlock() && !s.class.db.Analyzer().Builtin() {

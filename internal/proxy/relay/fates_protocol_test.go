@@ -1,7 +1,7 @@
 package relay
 
 var protocolFates = []fated{
-	{byItsParts, "Session: largeRead", ""},
+	{byItsParts, "Session: largeRead; work: token", ""},
 	{safelyLost, "LargeRead: shape", "it chooses between servers that are both right"},
 	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; Set: unnamed;
 		txn: placement awaited; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
@@ -39,6 +39,7 @@ var protocolFates = []fated{
 		passed cutShort backendBlock backendStatus own query unusual executed snapshotTaken
 		rewritten shift; Flight: pending open implicit drain copying; ending: refusal paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
 		Triggers: queryText fired noticed`, "they steer a run that is over"},
+	{derived, "signedToken: number text", "it is a copy of the commit's"},
 	{summedUp, "ending: discarded", "State"},
 	{summedUp, "Triggers: notices", "replied"},
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"time"
+	"unsafe"
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/block"
@@ -237,8 +238,8 @@ func (s *Session) noteOutcome(o *takeover.End, live *cursor) {
 		o.DoomIfCommitted = s.lostIfCommitted(o.Replied)
 	}
 	if s.w.noteSchemaDebts(s.class.db, o); o.Marked {
-		r.keeping.scratch = s.appendToken(r.keeping.scratch[:0])
-		o.Doubt.Token = string(r.keeping.scratch)
+		token := s.token()
+		o.Doubt.Token = unsafe.String(&token[0], len(token)) // it is encoded at once
 	}
 	if o.Marked && w.delta.Any(session.Outlasting) {
 		o.Parameters = reported.IfCommitted(&w.delta, w.initial, s.greeted, s.told).AppendChanges(nil, w.initial)

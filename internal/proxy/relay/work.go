@@ -64,6 +64,7 @@ type work struct {
 	blockAt   time.Duration       // when the client began its block
 	analyzed  analysis
 	singly    placing.Singly
+	token     signedToken
 }
 
 // cursor is a place in the conversation with the client.
@@ -185,7 +186,8 @@ func (s *Session) deactivate() {
 	r, w := s.r, s.w
 	s.endJournal()
 	w.request.Cancel()
-	*w = work{index: w.index, reserved: w.reserved, out: w.out.Recycle(), journal: w.journal.Recycle(&r.journals)}
+	index, reserved, out, journal, token := w.index, w.reserved, w.out.Recycle(), w.journal.Recycle(&r.journals), w.token
+	*w = work{index: index, reserved: reserved, out: out, journal: journal, token: token} // from variables, so that it is built in place
 	r.reserve(&w.reserved, 0)
 	last := len(r.active) - 1
 	r.active[w.index] = r.active[last]
@@ -264,7 +266,10 @@ func (w *work) mayKeepSnapshot(could bool) { w.snapshot = w.snapshot || could }
 func (w *work) forgetAttempt() { w.cursor, w.attempt = w.checkpoint, attempt{} }
 
 // forgetTransaction follows one that is over, or of which nothing is known any more.
-func (w *work) forgetTransaction() { w.txn, w.attempt = txn{}, attempt{} }
+func (w *work) forgetTransaction() {
+	w.txn = txn{} // one assignment of both would copy them from zeroed temporaries
+	w.attempt = attempt{}
+}
 
 // standAt is for a conversation that goes on where the client takes it to be, with no replay.
 func (w *work) standAt(known *cursor) { w.cursor = *known }
