@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/login"
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/settings"
@@ -40,6 +41,7 @@ type class struct {
 	askingForRoom bool
 
 	names           custom.Class
+	shapes          prepared.Shapes
 	samples         warm.Samples
 	logins          login.Class
 	resetLate       startup.Late

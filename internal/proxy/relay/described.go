@@ -36,12 +36,17 @@ func (s *Session) keptItsColumns(st *session.Statement) bool {
 // Otherwise it runs at once, and other columns cost the backend.
 func doubtColumns(s *Session, st *session.Statement) {
 	now := s.eagerSettings().Context
-	if s.mayHaveOwnObjects() || s.w.delta.Touches(outline.AffectsParsing) {
+	if hasOwnNames(s) {
 		now++
 	}
 	if now != st.Namespace {
 		st.Namespace, st.Checked = now, 0
 	}
+}
+
+// hasOwnNames reports whether a name may mean something else than in other sessions with the same settings.
+func hasOwnNames(s *Session) bool {
+	return s.mayHaveOwnObjects() || s.w.delta.Touches(outline.AffectsParsing)
 }
 
 var errExecutesCommand = failure.Explained(failure.New(failure.CodeUnsupported, "EXECUTE cannot run this prepared command"),

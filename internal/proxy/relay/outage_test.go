@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/prepared"
 )
 
 // A request can be lost while only the proxy's own messages are ahead of it, as when its statement is described again after a failover.
@@ -24,7 +25,7 @@ func TestARequestThatHadYetToBeSentIsRefusedInTime(t *testing.T) {
 		if before != "" {
 			c.query(before)
 		}
-		c.s.statements.Get([]byte("s")).Checked = 0 // as after a change to the schema
+		c.s.statements.Get([]byte("s")).Checked, c.s.class.shapes = 0, prepared.Shapes{} // as after a change to the schema
 		sent := w.now
 		for _, s := range w.servers {
 			s.paused = true

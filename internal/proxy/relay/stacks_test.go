@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/shared/effects"
 )
 
@@ -36,6 +37,7 @@ func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
 		for i, c := range clients {
 			if st := c.s.statements.Get([]byte("s")); i%3 == 2 {
 				st.Checked--
+				c.s.class.shapes = prepared.Shapes{}
 				for _, b := range w.relay.backends {
 					if b.statements.Has(st.Alias) {
 						partOfCopy(b, st.Alias, "doubted").SetBool(true)
@@ -58,4 +60,35 @@ func TestReadsAheadOfOneThatWaitsHaveTheirCheck(t *testing.T) {
 		}
 	}
 	w.want("a stack stopped short", stopped > 0, true)
+}
+
+func TestOneSessionWaitsForADescriptionThatAllNeed(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	first, second, other := w.newClient(), w.newClient(), w.newClient()
+	other.s.settings.Set("transform_null_equals", "on")
+	other.s.eager.Outdate()
+	for _, c := range []simpleClient{first, second, other} {
+		c.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: lockRow}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}))
+		w.want("prepare", c.await(w.now), "")
+	}
+	first.s.class.shapes = prepared.Shapes{} // with the next lines, as after a change to the schema
+	waits := func(c simpleClient) (waited bool) {
+		st := c.s.statements.Get([]byte("s"))
+		st.Checked--
+		for _, b := range w.relay.backends {
+			if b.statements.Has(st.Alias) {
+				partOfCopy(b, st.Alias, "doubted").SetBool(true)
+			}
+		}
+		c.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+		for range 200 {
+			waited = waited || c.s.w != nil && c.s.w.checking != nil
+			w.turn(0.3)
+		}
+		w.want("the answer", c.answer(), "")
+		return waited
+	}
+	w.want("the first waits", waits(first), true)
+	w.want("the second waits", waits(second), false)
+	w.want("one with other settings waits", waits(other), true)
 }

@@ -180,7 +180,7 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 	} else { // a Bind plans it
 		had = b.EnsurePlan(to, st, s.parsing().PlanningOf(st, s.key.PID, s.pin != 0 || w.flags&effects.Opaque != 0))
 	}
-	if !had && st.Shape != 0 && st.Checked != s.class.db.Changes() {
+	if !had && st.Shape != 0 && st.Checked != s.class.db.Changes() && (hasOwnNames(s) || !s.class.shapes.Hold(st, s.backend.replica, s.class.db.Changes())) {
 		// The client's own backend would refuse to change the result type under it.
 		w.checking = st
 		s.backend.statements.AwaitShape(st)
@@ -193,6 +193,9 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 func (s *Session) described(e *expect, types, description []byte) {
 	w, st, shape := s.w, e.st, session.ShapeOf(types, description)
 	s.backend.statements.Described(e.name, st, shape)
+	if !hasOwnNames(s) && st.Namespace == s.eagerSettings().Context {
+		s.class.shapes.Described(st, s.backend.replica, shape, s.class.db.Changes())
+	}
 	switch {
 	case st.Shape == 0:
 		st.Describe(types, description)
