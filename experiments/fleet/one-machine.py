@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 from datetime import datetime
 
 flags = argparse.ArgumentParser(description=__doc__)
@@ -74,6 +75,18 @@ def host_ticks():
     return list(map(int, read("/proc/stat").split()[1:9]))
 
 
+def metrics():
+    """The fleet's sums, with backends by their server's role and their state."""
+    sums, first = collections.Counter(), primary()["name"]
+    for proxy in info["proxies"]:
+        page = urllib.request.urlopen("http://" + proxy["http"].removeprefix("http://").rstrip("/") + "/metrics").read().decode()
+        for name, labels, n in re.findall(r"^holdfast_(\w+)(\S*) (\S+)$", page, re.M):
+            if name == "server_connections":
+                name = ("primary " if f'"{first}"' in labels else "replicas ") + re.search(r'state="(\w+)', labels)[1]
+            sums[name + (" " + labels.split('"')[1] if name == "agent_requests_total" else "")] += float(n)
+    return sums
+
+
 def sleep_until(moment):
     time.sleep(max(0, moment - time.time()))
 
@@ -98,12 +111,16 @@ def play():
     for s in shards:
         print(f"{began:.3f}", file=s.stdin, flush=True)
     sleep_until(began + o.warmup)
-    before, host, since = ticks(), host_ticks(), time.time()
+    counted, before, host, since = metrics(), ticks(), host_ticks(), time.time()
     sleep_until(began + o.warmup + o.calm - 1)
     spent, host = collections.Counter(), [b - a for a, b in zip(host, host_ticks())]
     for key, n in ticks().items():
         spent[key[0]] += max(0, n - before.get(key, 0)) * 1e4 / (time.time() - since) / o.rate
     print(f"idle {host[3] / sum(host):.0%}, withheld {host[7] / sum(host):.0%}; us an operation:", ", ".join(f"{role} {n:.0f}" for role, n in sorted(spent.items())))
+    now, operations = metrics(), (time.time() - since) * o.rate
+    print("for each:", ", ".join(f"{name.replace('_total', '')} {(n - counted[name]) / operations:.2f}" for name, n in now.items()
+                                 if "_total" in name and "bytes" not in name and n - counted[name] > operations / 50))
+    print(", ".join(f"{name} {n:.0f}" for name, n in now.items() if name.startswith(("primary ", "replicas ", "clients_waiting", "pinned"))))
     struck = []
     for i, fault in enumerate(faults):
         sleep_until(began + o.warmup + o.calm + o.between * i)
