@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/proxy"
 	"holdfast/internal/proxy/keeper"
+	"holdfast/internal/proxy/unixsocket"
 	"holdfast/internal/shared/config"
 )
 
@@ -55,11 +56,16 @@ func runProxy(ctx context.Context, path string, dryRun bool) error {
 
 // runKeeper leaves it to the worker to report a mistake in the file. A keeper that stands in must start whatever that holds.
 func runKeeper(ctx context.Context, path string) error {
-	logging := config.Default()
-	if f, err := config.Load(path); err == nil {
-		logging.Log = f.Log
+	f, err := config.Load(path)
+	if err != nil {
+		f = config.Default()
 	}
-	err := keeper.Run(ctx, path, logging.Logger())
+	log, stopSocket := f.Logger(), func() {}
+	if socket := f.Proxy.UnixSocket(); socket != "" {
+		stopSocket = unixsocket.Start(socket, f.Proxy.Listen, log)
+	}
+	err = keeper.Run(ctx, path, log)
+	stopSocket()
 	if failed, is := errors.AsType[keeper.StartError](err); is {
 		os.Exit(failed.Status)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/config"
 )
 
 // Engines that an agent can run.
@@ -71,6 +72,8 @@ type Config struct {
 
 	// ClientAuthorities reads those of the clients that log in by certificate. It is nil if none do.
 	ClientAuthorities func() (*x509.CertPool, error)
+	// Logins are the rules for clients that have no password in the database.
+	Logins config.Logins
 
 	// FailureTimeout is how long a primary may be silent before it is replaced.
 	FailureTimeout time.Duration // default 1 s

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 
+	"holdfast/internal/agent/directory"
 	"holdfast/internal/shared/login"
 )
 
@@ -15,6 +16,7 @@ func (a *Agent) door() *login.Door {
 	}
 	return &login.Door{
 		Standing: m.Standing, RoleOf: m.RoleOf, Issuer: m.server.Entrance.Authority,
+		Judge: directory.New(a.cfg.Logins, a.log).Check, Log: a.log,
 		Target: func() (login.Target, error) {
 			addr, dialer, err := m.server.Entrance.Door()
 			return login.Target{Addr: addr, TLS: a.identity.Proxies().ServersTLS(), Dial: dialer.DialContext}, err

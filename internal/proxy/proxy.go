@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"holdfast/internal/proxy/admin"
 	"holdfast/internal/proxy/handover"
 	"holdfast/internal/proxy/keeper"
@@ -137,6 +139,11 @@ func New(path, version string) (*Proxy, error) {
 
 // Check reports what New would refuse in f, and in the files that it names. It opens no socket.
 func Check(f *config.File) error {
+	if dir := f.Proxy.UnixSocketDir; dir != "" {
+		if err := unix.Access(dir, unix.W_OK); err != nil {
+			return fmt.Errorf("proxy.unix_socket_dir: cannot write to %s: %w", dir, err)
+		}
+	}
 	_, err := configure(f, config.Contents{}, "", "", f.Logger())
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/admin"
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/unixsocket"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
@@ -52,7 +53,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 		},
 		login: login.Config{
 			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Renew: p.agents.Renew, IsConsole: admin.IsConsole, Denied: admin.Denied,
-			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(),
+			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(), Aliases: c.Aliases, UnixSocket: c.UnixSocketDir != "",
 		},
 	}
 	for _, q := range c.Quotas {
@@ -74,7 +75,10 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 	if s.login.Balancers, err = c.Balancers(); err != nil {
 		return nil, err
 	}
-	if s.login.Rules, err = login.ReadRules(c.HBA, files.Read); err != nil {
+	if s.login.Rules, err = login.ReadRules(c.HBA, files.Read); err == nil && s.login.UnixSocket {
+		err = s.login.Rules.CheckLocal()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}
 	return s, nil
@@ -88,6 +92,9 @@ func (s *settings) fitFileLimit() error {
 	}
 	files := int(min(limit.Cur, 1<<30))
 	s.sockets = files - min(s.file.Backends+spareFiles, files/2)
+	if s.login.UnixSocket {
+		s.sockets -= 2 * unixsocket.MostClients(files)
+	}
 	s.relay.MaxClients = min(s.relay.MaxClients, s.sockets-loginRoom)
 	return nil
 }
@@ -105,6 +112,7 @@ func (p *Proxy) reload(f *config.File) error {
 	for key, same := range map[string]bool{
 		"proxy.credential": credential.SameKeys(p.credential), "proxy.name": f.Proxy.Name == old.Proxy.Name, "proxy.listen": f.Proxy.Listen == old.Proxy.Listen,
 		"proxy.zone": f.Proxy.Zone == old.Proxy.Zone, "proxy.http": f.Proxy.HTTP == old.Proxy.HTTP, "proxy.reuse_port": f.Proxy.ReusePort == old.Proxy.ReusePort,
+		"proxy.unix_socket_dir": f.Proxy.UnixSocketDir == old.Proxy.UnixSocketDir,
 	} {
 		if !same {
 			return fmt.Errorf("%s cannot change without a restart", key)

@@ -109,7 +109,7 @@ func TestEveryMethodOverTLSAcrossAFailover(t *testing.T) {
 
 	t.Run("reload changes rules and certificates and keeps sessions", func(t *testing.T) {
 		admin, renewed := console(t, c), testkit.NewAuthority(t)
-		testkit.Must(t, os.WriteFile(hba, []byte("hostssl all all all trust"), 0o600))
+		testkit.Must(t, os.WriteFile(hba, []byte("hostssl all all all ident"), 0o600))
 		if _, err := admin.Exec(testkit.Context(t), "reload"); !strings.Contains(fmt.Sprint(err), "line 1") {
 			t.Errorf("a reload of bad rules: %v", err)
 		}

@@ -78,6 +78,7 @@ func (f *File) check() []problem {
 	c.proxy(&f.Proxy)
 	c.quotas(f.Proxy.Quotas)
 	c.agent(f)
+	c.logins(f)
 	c.nodes(f)
 	c.placements(f)
 	if f.UnderPatroni() {

@@ -82,6 +82,8 @@ type Agent struct {
 	SuperuserPassword Secret `toml:"superuser_password,omitempty"`
 	// HBA is lines that go before the generated ones in the server's pg_hba.conf.
 	HBA []string `toml:"hba,omitempty"`
+	// Logins are the rules for clients that have no password in the database.
+	Logins Logins `toml:"logins,omitempty"`
 	// HistoryCommand is given each history file, as archive_command is, for an archive that pg_receivewal fills.
 	HistoryCommand string `toml:"history_command,omitempty"`
 	// Adopt takes over the existing, stopped primary in DataDir.
@@ -143,6 +145,10 @@ type Proxy struct {
 	ReusePort bool `toml:"reuse_port"`
 	// ProxyProtocolNetworks are the load balancers, which name each client in a PROXY protocol header.
 	ProxyProtocolNetworks []string `toml:"proxy_protocol_networks,omitempty"`
+	// UnixSocketDir is where the proxy also has a Unix socket.
+	UnixSocketDir string `toml:"unix_socket_dir,omitempty"`
+	// Aliases has the database that each of its names leads to.
+	Aliases map[string]string `toml:"aliases,omitempty"`
 	// HBA is the path of a file in the form of pg_hba.conf.
 	HBA        string     `toml:"hba_file,omitempty"`
 	TLS        ClientTLS  `toml:"tls"`

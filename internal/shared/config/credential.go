@@ -83,6 +83,7 @@ func (f *File) ForProxy() (err error) {
 // ForgetAgentSecrets drops what a proxy has no use for.
 func (f *File) ForgetAgentSecrets() {
 	f.Secret, f.Agent.SuperuserPassword, f.Agent.PatroniAPILogin, f.Etcd.Password = "", "", "", ""
+	f.Agent.Logins.LDAP.BindPassword = ""
 }
 
 // Authorities reads ClientCA.

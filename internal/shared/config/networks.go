@@ -5,9 +5,12 @@ import (
 	"net/netip"
 )
 
-// Balancers returns ProxyProtocolNetworks, in which an address stands for itself alone.
-func (p *Proxy) Balancers() (networks []netip.Prefix, _ error) {
-	for _, text := range p.ProxyProtocolNetworks {
+// Balancers returns ProxyProtocolNetworks.
+func (p *Proxy) Balancers() ([]netip.Prefix, error) { return parseNetworks(p.ProxyProtocolNetworks) }
+
+// parseNetworks takes an address to stand for itself alone.
+func parseNetworks(texts []string) (networks []netip.Prefix, _ error) {
+	for _, text := range texts {
 		network, _ := netip.ParsePrefix(text) // invalid on failure
 		if addr, err := netip.ParseAddr(text); err == nil && addr.Zone() == "" {
 			network = netip.PrefixFrom(addr, addr.BitLen())

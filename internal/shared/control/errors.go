@@ -18,10 +18,11 @@ var ErrNotServing = errors.New("this node is not serving as the primary")
 
 // finalErrors are those that no retry can mend, by their HTTP status.
 var finalErrors = map[int]error{
-	http.StatusGone:         ErrNoEvidence,
-	http.StatusConflict:     ErrNoDatabase,
-	http.StatusUnauthorized: ErrUnproven,
-	http.StatusForbidden:    ErrNotForProxies,
+	http.StatusGone:             ErrNoEvidence,
+	http.StatusConflict:         ErrNoDatabase,
+	http.StatusUnauthorized:     ErrUnproven,
+	http.StatusFailedDependency: ErrNoDirectory,
+	http.StatusForbidden:        ErrNotForProxies,
 }
 
 // StatusOf returns the HTTP status with which an error travels.

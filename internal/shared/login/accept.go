@@ -59,6 +59,10 @@ type Config struct {
 	Rules Rules
 	// Balancers are the networks whose connections begin with a PROXY protocol header. Only AcceptShared reads one.
 	Balancers []netip.Prefix
+	// Aliases has the database that each of its names leads to.
+	Aliases map[string]string
+	// UnixSocket says that connections from UnixLoopback are local ones.
+	UnixSocket bool
 	// Roles looks a user up, waiting until ctx ends if it must. A *wire.Error
 	// goes to the client as it is, and any other error as 57P03.
 	Roles func(ctx context.Context, user, database string) (control.Role, error)
@@ -67,7 +71,7 @@ type Config struct {
 	Ask func(user, database string, answer func(*control.Role))
 	// Reveal is needed if roles come with a Pass; see server.Warden.
 	Reveal func(ctx context.Context, proof control.Proof) (string, error)
-	// Renew, if set, is called for each login by certificate, unless IsConsole says that it needs no server.
+	// Renew, if set, is called with each Claim, and for each login by certificate unless IsConsole says that it needs no server.
 	Renew     func(ctx context.Context, proof control.Proof) (string, error)
 	IsConsole func(database string) bool
 	// Denied, if set, may say why a role cannot connect to a database, in place of PostgreSQL's reason.
@@ -102,6 +106,7 @@ type Acceptor struct {
 	slots    chan struct{} // see transport
 	revealed sync.Map      // verifiers, by their stand-ins
 	refusals pace
+	claims   map[string]chan struct{} // see mostClaims
 }
 
 // policy is a Config made ready for use.
@@ -113,7 +118,7 @@ type policy struct {
 // NewAcceptor returns an Acceptor that follows c.
 func NewAcceptor(c Config) *Acceptor {
 	// Half of the processors stay free for those who are already logged in.
-	a := &Acceptor{fallback: rand.Text(), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	a := &Acceptor{fallback: rand.Text(), claims: claimTurns(), slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 	a.Reload(c)
 	return a
 }
@@ -146,7 +151,7 @@ func (a *Acceptor) Accept(ctx context.Context, conn net.Conn) (*Client, error) {
 
 func (a *Acceptor) begin(ctx context.Context, p *policy, conn net.Conn) *attempt {
 	t := &transport{Conn: conn}
-	return &attempt{policy: p, ctx: ctx, slots: a.slots, revealed: &a.revealed, refusals: &a.refusals, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
+	return &attempt{policy: p, ctx: ctx, slots: a.slots, revealed: &a.revealed, refusals: &a.refusals, claims: a.claims, transport: t, conn: t, out: make([]byte, 0, usualOutput)}
 }
 
 // end turns the outcome of run into the result of Accept.
@@ -189,6 +194,7 @@ type attempt struct {
 	ctx      context.Context // bounds the calls to agents
 	revealed *sync.Map
 	refusals *pace
+	claims   map[string]chan struct{}
 	slots    chan struct{}
 	role     func(user, database string) (control.Role, error)
 
@@ -207,6 +213,10 @@ type attempt struct {
 	concealed  bool       // it is only a stand-in
 	iterations int        // of a verifier that is made up; zero for PostgreSQL's default
 	recording  *recording // nil unless the client may present a certificate
+
+	vouchedPass string // notes an accepted Claim
+	vouchedRole uint32 // to which that belongs
+	guessed     bool   // an agent has refused one
 }
 
 func (l *attempt) run() error {
@@ -223,7 +233,12 @@ func (l *attempt) run() error {
 	if err := l.refresh(); err != nil {
 		return err
 	}
-	if err := l.enterCertificate(); err != nil {
+	if rule.isVouched() {
+		err = l.keepVouchedPass()
+	} else {
+		err = l.enterCertificate()
+	}
+	if err != nil {
 		return err
 	}
 	// As in PostgreSQL, what follows is revealed only to the authenticated.
@@ -242,6 +257,12 @@ func (l *attempt) run() error {
 
 func (l *attempt) chooseRule() (*Rule, error) {
 	who := applicant{user: l.client.User, database: l.client.Database, secure: l.secure != nil, addr: addressOf(l.conn.RemoteAddr())}
+	if l.isLocal(l.conn.RemoteAddr()) {
+		who.local, who.addr = true, netip.Addr{}
+	}
+	if target := l.Aliases[who.database]; target != "" {
+		who.alias, who.database, l.client.Database = who.database, target, target
+	}
 	rule, err := l.Rules.match(who, func() ([]string, error) {
 		err := l.lookUp()
 		return l.client.Role.MemberOf, err
@@ -259,7 +280,7 @@ func (l *attempt) chooseRule() (*Rule, error) {
 	if who.secure {
 		encryption = "SSL encryption"
 	}
-	return nil, fatal(codeInvalidAuthorization, `%s for host "%s", user "%s", database "%s", %s`, verdict, host, who.user, who.database, encryption)
+	return nil, fatal(codeInvalidAuthorization, `%s for host "%s", user "%s", database "%s", %s`, verdict, host, who.user, cmp.Or(who.alias, who.database), encryption)
 }
 
 func (l *attempt) lookUp() error {
@@ -294,12 +315,16 @@ func (l *attempt) refresh() error {
 	now := &l.client.Role
 	demoted := slices.ContainsFunc(proven.MemberOf, func(group string) bool { return !slices.Contains(now.MemberOf, group) })
 	if !now.Exists || now.Password != proven.Password || demoted {
-		refusal := fatal(codeInvalidAuthorization, `role "%s" was changed during authentication`, l.client.User)
-		refusal.Hint = "Connect again."
-		return refusal
+		return l.changed()
 	}
 	l.out = signature
 	return nil
+}
+
+func (l *attempt) changed() error {
+	refusal := fatal(codeInvalidAuthorization, `role "%s" was changed during authentication`, l.client.User)
+	refusal.Hint = "Connect again."
+	return refusal
 }
 
 func (l *attempt) authorize() error {
@@ -336,7 +361,7 @@ func (l *attempt) refuse(err error) error {
 	default:
 		return err
 	}
-	if refusal.Code == codeInvalidPassword {
+	if refusal.Code == codeInvalidPassword || l.guessed {
 		l.refusals.wait(l.transport.Conn)
 	}
 	if major := l.protocol >> 16; major == 1 || major == 2 {

@@ -28,6 +28,8 @@ func (l *attempt) authenticate(rule *Rule) error {
 	var proven bool
 	var err error
 	switch {
+	case rule.isVouched():
+		return l.askClaim(rule)
 	case rule.method == methodCert && slices.Contains(role.MemberOf, CertificateRole):
 		return l.keepSignature()
 	case rule.method == methodCert:

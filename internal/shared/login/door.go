@@ -1,6 +1,7 @@
 package login
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -30,7 +32,7 @@ var ErrDoorShut = errors.New("the agent does not log in for this client")
 
 // Door is what a Warden needs of the server that its agent runs.
 type Door struct {
-	// Issuer is the authority on whose certificates the server admits the members of CertificateRole.
+	// Issuer is the authority on whose certificates the server admits the members of CertifiedGroups.
 	Issuer func() (*control.Authority, error)
 	// Target is a way to the server on which it admits any role on those.
 	Target func() (Target, error)
@@ -40,13 +42,16 @@ type Door struct {
 	RoleOf func(ctx context.Context, pid uint32) (uint32, error)
 	// Authorities are those of the clients' certificates.
 	Authorities func() (*x509.CertPool, error)
+	// Judge returns control.ErrUnproven for a Claim that is wrong, and control.ErrNoDirectory if it cannot tell.
+	Judge func(ctx context.Context, user string, claim Claim) error
+	Log   *slog.Logger
 }
 
 // Standing is a role at one moment.
 type Standing struct {
-	Name          string
-	Verifier      string // empty if no password is accepted
-	ByCertificate bool   // it is a member of CertificateRole
+	Name     string
+	Verifier string   // empty if no password is accepted
+	Groups   []string // those of CertifiedGroups of which it is a member
 }
 
 // knock and entry travel as gob, since names and settings are in no known encoding.
@@ -189,14 +194,15 @@ func (w *Warden) admit(ctx context.Context, k knock) (role uint32, name string, 
 		return 0, "", err
 	}
 	now, err := w.door.Standing(ctx, p.RoleOID)
+	group := cmp.Or(p.Group, CertificateRole)
 	switch byCertificate := k.wantsCertificate(); {
 	case err != nil:
 	case slices.ContainsFunc(k.Params, isOfLogin):
 		err = shut("the settings must not say who logs in, or how")
 	case now.Name == "":
 		err = shut("the role has been dropped")
-	case byCertificate && !now.ByCertificate:
-		err = shut("the role is not a member of " + CertificateRole)
+	case len(k.Proof.Signed) > 0 && !slices.Contains(now.Groups, group), byCertificate && len(now.Groups) == 0:
+		err = shut("the role is not a member of " + group)
 	case !byCertificate && now.Verifier == p.Verifier:
 		err = shut("the password has not changed, so the server's own rules decide")
 	}

@@ -32,6 +32,8 @@ type Rule struct {
 	network          netip.Prefix
 	method           string
 	clientCert       string
+	issuer, scope    string // for MethodOAuth
+	flaw             error  // of a local line, which matters only to a proxy with a Unix socket
 }
 
 // token is one name in a field. Quoting takes away a keyword's meaning.
@@ -55,6 +57,8 @@ type applicant struct {
 	user, database string
 	addr           netip.Addr
 	secure         bool
+	alias          string // the name by which it has asked for the database, if that is another
+	local          bool   // it is on the Unix socket
 }
 
 // match returns the first rule for who, or nil. It asks for the user's roles
@@ -75,7 +79,7 @@ func (rules Rules) match(who applicant, memberOf func() ([]string, error)) (*Rul
 		case t.is("samerole"), t.is("samegroup"):
 			return member(who.database)
 		}
-		return !t.is("replication") && t.names(who.database)
+		return !t.is("replication") && (t.names(who.database) || who.alias != "" && t.names(who.alias))
 	}
 	user := func(t token) bool {
 		if role, ok := strings.CutPrefix(t.text, "+"); ok && !t.quoted {
@@ -85,7 +89,7 @@ func (rules Rules) match(who applicant, memberOf func() ([]string, error)) (*Rul
 	}
 	for i := range rules {
 		r := &rules[i]
-		matches := (r.kind != "hostssl" || who.secure) && (r.kind != "hostnossl" || !who.secure) &&
+		matches := (r.kind != "hostssl" || who.secure) && (r.kind != "hostnossl" || !who.secure) && (r.kind == "" || (r.kind == "local") == who.local) &&
 			(!r.network.IsValid() || r.network.Contains(who.addr)) &&
 			(r.databases == nil || slices.ContainsFunc(r.databases, database)) &&
 			(r.users == nil || slices.ContainsFunc(r.users, user))
@@ -111,24 +115,36 @@ func ReadRules(path string, read func(path string) ([]byte, error)) (Rules, erro
 }
 
 // ParseRules reads a pg_hba.conf. It skips the lines that cannot apply to a
-// proxy (local, hostgssenc, replication) and refuses what it cannot enforce.
+// proxy (hostgssenc, replication) and refuses what it cannot enforce.
 func ParseRules(text string) (Rules, error) {
 	var rules Rules
 	for number, line := range ruleLines(text) {
 		fields, err := splitFields(line)
 		if err == nil && applies(fields) {
 			var rule Rule
-			rule, err = parseRule(fields)
+			if rule, err = parseRule(fields); err != nil && rule.kind == "local" {
+				rule, err = Rule{kind: "local", method: methodReject, flaw: fmt.Errorf("line %d: %w", number, err)}, nil
+			}
 			rules = append(rules, rule)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
-	if len(rules) == 0 {
+	if !slices.ContainsFunc(rules, func(r Rule) bool { return r.kind != "local" }) {
 		return nil, errors.New("there is no host, hostssl or hostnossl line, so nobody could log in")
 	}
 	return rules, nil
+}
+
+// CheckLocal fails if a local line cannot be enforced.
+func (rules Rules) CheckLocal() error {
+	for _, r := range rules {
+		if r.flaw != nil {
+			return r.flaw
+		}
+	}
+	return nil
 }
 
 // ruleLines yields each line with its continuations, and its number.
@@ -148,7 +164,7 @@ func ruleLines(text string) iter.Seq2[int, string] {
 }
 
 func applies(fields [][]token) bool {
-	if len(fields) == 0 || fields[0][0].text == "local" || fields[0][0].text == "hostgssenc" {
+	if len(fields) == 0 || fields[0][0].text == "hostgssenc" {
 		return false
 	}
 	return len(fields) < 2 || len(fields[1]) > 1 || !fields[1][0].is("replication")
@@ -186,8 +202,11 @@ func splitFields(line string) ([][]token, error) {
 
 func parseRule(fields [][]token) (r Rule, err error) {
 	r.kind = fields[0][0].text
-	if len(fields[0]) > 1 || !slices.Contains([]string{"host", "hostssl", "hostnossl", "hostnogssenc"}, r.kind) {
+	if len(fields[0]) > 1 || !slices.Contains([]string{"local", "host", "hostssl", "hostnossl", "hostnogssenc"}, r.kind) {
 		return r, fmt.Errorf("the connection type %q is not supported; use host, hostssl or hostnossl", r.kind)
+	}
+	if r.kind == "local" && len(fields) > 3 {
+		fields = slices.Insert(fields, 3, []token{{text: "all"}})
 	}
 	if len(fields) < 5 {
 		return r, errors.New("expected a type, a database, a user, an address and a method")
@@ -245,19 +264,31 @@ func (r *Rule) setMethod(words []string) error {
 	if len(words) == 0 {
 		return errors.New("the method is missing")
 	}
+	r.method = words[0]
 	for _, option := range words[1:] {
-		if option != "clientcert="+verifyCA && option != "clientcert="+verifyFull {
-			name, _, _ := strings.Cut(option, "=") // the value may be a secret
-			return fmt.Errorf("the option %q is not supported; only clientcert=verify-ca and clientcert=verify-full are", name)
+		switch name, value, _ := strings.Cut(option, "="); { // the value may be a secret
+		case name == "clientcert" && (value == verifyCA || value == verifyFull):
+			r.clientCert = value
+		case name == "issuer" && r.method == MethodOAuth:
+			r.issuer = value
+		case name == "scope" && r.method == MethodOAuth:
+			r.scope = value
+		case r.method == MethodLDAP && strings.HasPrefix(name, "ldap"):
+			return fmt.Errorf("the option %q is not supported, since the agents ask the directory; describe it in their agent.logins.ldap", name)
+		default:
+			return fmt.Errorf("the option %q is not supported; only clientcert=verify-ca and clientcert=verify-full are, and issuer and scope for oauth", name)
 		}
-		r.clientCert = strings.TrimPrefix(option, "clientcert=")
 	}
-	switch r.method = words[0]; r.method {
+	switch r.method {
 	case methodCert:
 		r.clientCert = verifyFull
-	case methodReject, methodSCRAM, methodMD5, methodPassword:
+	case MethodOAuth:
+		if r.issuer == "" {
+			return errors.New("the method oauth needs the option issuer, which clients are told")
+		}
+	case methodReject, methodSCRAM, methodMD5, methodPassword, MethodLDAP, MethodTrust, methodToken:
 	default:
-		return fmt.Errorf("the method %q is not supported, since the proxy logs in to the servers with what the client proves; use scram-sha-256, md5, password, cert or reject", r.method)
+		return fmt.Errorf("the method %q is not supported; use scram-sha-256, md5, password, cert, ldap, oauth, token, trust or reject", r.method)
 	}
 	if r.clientCert != "" && r.kind != "hostssl" {
 		return errors.New("client certificates need a hostssl line")

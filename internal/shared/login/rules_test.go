@@ -37,7 +37,7 @@ func TestRulesMatch(t *testing.T) {
 		{"bob", "staff", "198.51.100.9", false, ""},
 		{"ann", "replication", "127.0.0.1", false, ""},
 	} {
-		rule, err := rules.match(applicant{c.user, c.database, netip.MustParseAddr(c.addr), c.secure}, func() ([]string, error) {
+		rule, err := rules.match(applicant{user: c.user, database: c.database, addr: netip.MustParseAddr(c.addr), secure: c.secure}, func() ([]string, error) {
 			return map[string][]string{"ann": {"staff"}}[c.user], nil
 		})
 		got := ""
@@ -52,7 +52,7 @@ func TestRulesMatch(t *testing.T) {
 
 var badRules = map[string]string{
 	"":                                     "nobody could log in",
-	"\nhost all all all trust":             `line 2: the method "trust"`,
+	"\nhost all all all ident":             `line 2: the method "ident"`,
 	"host all all md5":                     "expected a type",
 	"host all all db.example.com md5":      "the address",
 	"host all all 192.0.2.0 255.0.0.1 md5": "the address",
@@ -85,4 +85,16 @@ func FuzzRules(f *testing.F) {
 			t.Fatalf("%+v matched a connection without TLS", *rule)
 		}
 	})
+}
+
+func TestALocalLineMattersOnlyWithAUnixSocket(t *testing.T) {
+	rules, err := ParseRules("local all ann trust\nlocal all all peer\nhost all all all md5")
+	if err != nil || rules.CheckLocal() == nil || !strings.Contains(rules.CheckLocal().Error(), `line 2: the method "peer"`) {
+		t.Fatalf("got %v, and %v", err, rules.CheckLocal())
+	}
+	for local, want := range map[bool]string{true: MethodTrust, false: methodMD5} {
+		if r, _ := rules.match(applicant{user: "ann", local: local}, nil); r.method != want {
+			t.Errorf("local %t matches %s", local, r.method)
+		}
+	}
 }

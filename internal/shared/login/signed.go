@@ -30,6 +30,10 @@ type signed struct {
 	Chain           [][]byte
 	Scheme          tls.SignatureScheme
 	Text, Signature []byte
+
+	// One of these takes the place of all that, for a client whom an agent vouches for.
+	Claim   *Claim `json:",omitempty"`
+	Vouched bool   `json:",omitempty"`
 }
 
 // newSigned takes the handshake up to the client's CertificateVerify, and the body of that.
@@ -87,6 +91,12 @@ func (d *Door) checkSigned(text []byte, p *pass) error {
 	var s signed
 	if d == nil || json.Unmarshal(text, &s) != nil {
 		return control.ErrUnproven
+	}
+	switch {
+	case s.Claim != nil:
+		return d.checkClaim(s.Claim, p)
+	case s.Vouched && p.Group != "":
+		return nil
 	}
 	chain, err := x509.ParseCertificates(bytes.Join(s.Chain, nil))
 	if err != nil || len(chain) == 0 {

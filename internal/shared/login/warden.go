@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -41,6 +42,7 @@ type pass struct {
 	Since       int64  `json:"s"` // the time of the lookup
 	Until       int64  `json:"t"`
 	Certificate []byte `json:"x,omitempty"` // the hash of the client's, once an agent has verified that
+	Group       string `json:"g,omitempty"` // for whose members an agent has accepted its Claim
 }
 
 // NewWarden returns an agent's Warden. Without a Door it opens no connections.
@@ -99,7 +101,9 @@ func (w *Warden) Reveal(proof control.Proof) (string, error) {
 // Renew implements server.Warden.
 func (w *Warden) Renew(proof control.Proof) (string, error) {
 	p, err := w.check(proof)
-	if err != nil {
+	if errors.Is(err, control.ErrNoDirectory) || errors.Is(err, control.ErrNotServing) {
+		return "", err
+	} else if err != nil {
 		return "", control.ErrUnproven
 	}
 	return w.seal(p), nil

@@ -15,10 +15,10 @@ const passwordWarner = "EmitConnectionWarnings"
 
 var isOff = regexp.MustCompile(`(?i)^(f|n|of|0)`)
 
-// warnOfPassword ends a login. A certificate gives no cause.
+// warnOfPassword ends a login. Only the role's own password gives cause.
 func (l *attempt) warnOfPassword(rule *Rule) {
 	w := l.client.Role.Warnings
-	if w == nil || rule.method == methodCert {
+	if w == nil || rule.method == methodCert || rule.isVouched() {
 		return
 	}
 	settings := map[string]string{}

@@ -41,7 +41,9 @@ var serverChecks = []check{
 		`select name from pg_settings where name = 'track_commit_timestamp' and setting = 'on'`},
 	{obstacle, "These lines of pg_hba.conf have a method that a proxy lacks", "Give their clients a method of the proxy's hba_file, or admit them to the servers in agent.hba.",
 		`select concat('line ', line_number, ': ', auth_method) from pg_hba_file_rules where type <> 'local' and database <> '{replication}'
-			and auth_method not in ('reject', 'scram-sha-256', 'md5', 'password', 'cert') and address not in ('127.0.0.1', '::1')`},
+			and auth_method not in ('reject', 'scram-sha-256', 'md5', 'password', 'cert', 'ldap', 'oauth', 'trust') and address not in ('127.0.0.1', '::1')`},
+	{note, "These lines of pg_hba.conf have a method that the agents must be given", "Describe it in [agent.logins], and grant its users holdfast_ldap, holdfast_oauth or holdfast_trust.",
+		`select concat('line ', line_number, ': ', auth_method) from pg_hba_file_rules where type <> 'local' and auth_method in ('ldap', 'oauth', 'trust')`},
 	{note, "This server is a standby, which has no rows of unlogged tables", "Assess the primary too.", `select 'in recovery' where pg_is_in_recovery()`},
 	{note, "Commits do not wait for a standby now", "Each will wait for a majority of the nodes, which takes a round trip and a flush.",
 		`select name from pg_settings where not pg_is_in_recovery() and (name = 'synchronous_standby_names' and setting = '' or name = 'synchronous_commit' and setting in ('off', 'local'))`},
@@ -91,5 +93,7 @@ func add(findings *[]Finding, what, remedy, name string) {
 	if i < 0 {
 		i, *findings = len(*findings), append(*findings, Finding{What: what, Remedy: remedy})
 	}
-	(*findings)[i].Names = append((*findings)[i].Names, name)
+	if f := &(*findings)[i]; !slices.Contains(f.Names[max(0, len(f.Names)-1):], name) {
+		f.Names = append(f.Names, name)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/config"
+	"holdfast/internal/shared/login"
 )
 
 func nodeName(n int) string  { return "db" + strconv.Itoa(n) }
@@ -95,7 +96,7 @@ func (c *Cluster) directRules() []string {
 	if c.opts.Host != nil {
 		from = "all" // the members have a private network, and the caller has some address there
 	}
-	return []string{"hostssl all +holdfast_certificate all cert", "host all all " + from + " md5"}
+	return []string{login.CertifiedRule(), "host all all " + from + " md5"}
 }
 
 // planNode writes the configuration of node n.

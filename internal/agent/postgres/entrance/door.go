@@ -8,6 +8,7 @@ import (
 
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/login"
 )
 
 // Authority returns the one that the server trusts. It fails if the server would not trust it, or would trust another as much.
@@ -47,7 +48,7 @@ func (e *Keeper) aroundRules(own []string) (lines []string) {
 	if from, err := e.doorAddress(); err == nil {
 		lines = append(lines, "hostssl all all "+netip.PrefixFrom(from, from.BitLen()).String()+" cert")
 	}
-	return append(append(lines, own...), "hostssl all +holdfast_certificate all cert")
+	return append(append(lines, own...), login.CertifiedRule())
 }
 
 // Door returns the server's address, and a dialler on whose connections it admits any role by the Authority's certificate.

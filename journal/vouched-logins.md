@@ -1,0 +1,38 @@
+# Logins that leave the proxy no key
+
+## The problem
+
+A proxy logs in to the servers with what its client has proved. LDAP, a token and `trust` prove nothing that a server would take, so they were refused, and applications that use them could not move.
+PgBouncer's users also have a Unix socket and aliases.
+
+## Who checks
+
+| Option | |
+|---|---|
+| Keep the secret, and let each server check it | Every new backend asks the directory, so a failover needs it, and fails for a token that has expired. The proxy would hold people's passwords |
+| The proxy checks, and may log in as any role | Its credential would then be worth the database |
+| The primary's agent checks once, and seals that in the pass | Chosen. It is the path of certificates, and the secret is forgotten at once |
+
+The pass is then a bearer's proof, for one role, and lives 10 minutes unless renewed. A client's certificate can be shown again for a new pass, and a claim cannot. So these sessions do not outlast 9 minutes without a primary.
+
+Each method has a role of its own. Making those members of `holdfast_certificate` would have needed no change to the servers' rules, but would have let a certificate stand in for a directory's password.
+
+## What the prototype had wrong
+
+- It skipped the agent for the console, as a certificate does, since the proxy has verified that itself. With a claim, nobody would have checked anything.
+- It asked the agent after the second lookup of a slow login, which tells an unknown role apart. The claim is now judged first, and the directory is asked even for a role that does not exist.
+- Its calls to the agent were unbounded. They share one HTTP/2 connection with a failover's, so each method now has 32 turns in the proxy and in the agent.
+- A directory that was down looked like a wrong password.
+
+With 300 logins waiting on a frozen `slapd`, a crash took 0.29 s from the kill to five sessions' commits. The next two, with nothing waiting, took 0.36 and 0.52 s. That was one run, on three cores shared with a benchmark.
+
+## The Unix socket
+
+A session outlives its worker because `TCP_INFO` says how many bytes the dead one had read and written. A Unix socket has no such counts.
+
+| Option | |
+|---|---|
+| The worker accepts on it | No hop, but those sessions end with each worker, and the event loop gains a second kind of socket |
+| The keeper relays it to the TCP port | Chosen. The sessions are ordinary ones, and outlive a worker. They cost two more copies, and end with the keeper |
+
+The worker knows such a client by the source address 127.104.102.4, which any user of the host can take. That equals PostgreSQL's default permissions, and rules out `peer`. The hop's cost has not been measured.
