@@ -52,7 +52,7 @@ func (o *serving) describe(r *reuse.Request) {
 	w, db := o.w, o.class.db
 	(*Session)(o).outlineInto(&r.Txn)
 	r.User, r.Needs, r.Class, r.DB, r.Reloads, r.Refreshes = &o.user, &w.needs, &o.class.reuse, &db.reuse, &db.reloads, db.Refreshes()
-	r.First, r.Server, r.Unreported = w.first, o, w.sets.Unreported()
+	r.First, r.Server, r.Unreported, r.LoggedIn = w.first, o, w.sets.Unreported(), o.since
 }
 
 func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.obstacle() == "" }

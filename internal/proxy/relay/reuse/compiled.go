@@ -136,9 +136,9 @@ func (c *compiled) mustRetype(r *Request, stmts []effects.Statement) bool {
 
 // wouldLikeFresh reports whether a transaction had better begin on a backend that has compiled nothing of others'. A migration
 // may go on to change a type, and a pinned session its dialect too. That costs a login, so it is not done for each of a stream of
-// locks, but a session's first may be a migration's. A backend is kept for temporary tables unless such a session has had to be refused.
+// locks, but a new session's first may be a migration's. A backend is kept for temporary tables unless such a session has had to be refused.
 func (b *Backend) wouldLikeFresh(r *Request, stmts []effects.Statement) bool {
-	const every = 250 * time.Millisecond
+	const every, isNew = 250 * time.Millisecond, 3 * time.Second
 	db, c := r.DB, &b.compiled
 	if r.Needs.likesFresh || c.IsFreeFor(r.User) || !r.Source.Movable() {
 		return false
@@ -149,7 +149,7 @@ func (b *Backend) wouldLikeFresh(r *Request, stmts []effects.Statement) bool {
 	}
 	temporary := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&effects.Defines == effects.Defines })
 	if !effects.AnyOf(stmts, effects.Acquires) || effects.AnyOf(stmts, effects.Opaque) || temporary && b.IsApart() && !c.hasOthersTypes(r.User) && !db.pins.unforeseeable ||
-		(r.Now < db.freshPinAt || r.PinsRoutinely(stmts)) && !temporary && (r.User.pinnedBefore || !c.hasOthersTypes(r.User)) {
+		(r.Now < db.freshPinAt || r.PinsRoutinely(stmts)) && !temporary && (r.User.pinnedBefore || r.Now-r.LoggedIn > isNew || !c.hasOthersTypes(r.User)) {
 		return false
 	}
 	db.freshPinAt, r.User.pinnedBefore = r.Now+every, true

@@ -105,7 +105,8 @@ type Request struct {
 	Refreshes  *schemawatch.Refreshes
 	First      *effects.Query // with which it begins
 	Server     Server
-	Unreported bool // it may have changed a setting that affects parsing since the last ReadyForQuery
+	LoggedIn   time.Duration // when its session did
+	Unreported bool          // it may have changed a setting that affects parsing since the last ReadyForQuery
 }
 
 // Server answers what is seldom asked, of the way in which a request would be served.
