@@ -55,8 +55,11 @@ func (w *walker) get(written string) {
 	}
 	switch {
 	case !known:
-		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting
-		w.Gets = append(w.Gets, computedGet(name))
+		get := computedGet(name)
+		if w.Flags |= ReadsAnySetting; !strings.Contains(get.Name, ".") {
+			w.Flags |= PrimaryOnly | TransactionTime // as above
+		}
+		w.Gets = append(w.Gets, get)
 	case name == "all":
 		w.Flags |= PrimaryOnly | TransactionTime | ReadsAnySetting | lists
 	case strings.Contains(name, "."):
