@@ -42,8 +42,10 @@ const (
 	callsTemporary // function that the same text has made, and whose plans go with it
 
 	// FoldsSetting means that a plan of the code may hold a constant that was read or computed under the server's settings.
-	// It comes last, since agents send these by number.
+	// A new one comes last, since agents send these by number.
 	FoldsSetting
+	// PlansQuery means that the code may have more than bare expressions, so that the planner's settings can choose among plans.
+	PlansQuery
 )
 
 // These are of DDL. They follow those of temporary.go.
@@ -107,6 +109,9 @@ func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 		if t.Kind == sqltext.String && readBySetting.MatchString(s.Value(t)) {
 			traits |= FoldsSetting
 		}
+		if s.Is(t, queryWords...) && (!s.Is(t, "from") || !s.Is(previous, "distinct")) {
+			traits |= PlansQuery
+		}
 		switch {
 		case s.Is(t, "record", "cursor"): // a loop over a cursor declares its own record
 			traits |= PlansByMoment
@@ -123,6 +128,9 @@ func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 	}
 	return traits
 }
+
+// queryWords has one of each query in PL/pgSQL. Even an assignment may have a FROM.
+var queryWords = strings.Fields("select perform insert update delete merge table values execute call open from")
 
 // pureBuiltins are common functions whose results depend only on their arguments and on settings that a plan is known to hold.
 var pureBuiltins = strings.Fields(`abs array_length array_to_string btrim cardinality ceil char_length concat concat_ws date_part date_trunc
@@ -157,6 +165,9 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 		}
 		if n.Flags&immutable != 0 {
 			immutables = append(immutables, n.ID.unit())
+		}
+		if n.Flags&inlinable != 0 { // it is in SQL
+			w.Traits |= PlansQuery
 		}
 		if n.embedsRight() {
 			w.Traits |= PlansByRole
