@@ -61,10 +61,11 @@ func (r *Relay) warmSuccessor() {
 	if b := neediest; b != nil {
 		b.enter(pool.Busy)
 		for p := b.nextSample(); p != nil && b.warmth.HasRoom(); p = b.nextSample() {
-			b.sendAlone(b.warmth.Send(p), expect{role: exchange.Optional})
+			messages, samples := b.warmth.Send(&b.class.samples, p)
+			b.sendAlone(messages, expect{role: exchange.Optional})
 			b.sendAlone(syncMessage, expect{role: exchange.Optional, want: want{reads: exchange.SampleEnded}})
 			b.sendAlone(warm.End, expect{role: exchange.Optional})
-			r.counters.Samples++
+			r.counters.Samples += uint64(samples)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type Sample struct {
 	judged          effects.Version
 	count           float64
 	failed          bool
+	suspect         bool // it was in a transaction that failed
 }
 
 // Samples is a class's.
