@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -193,5 +194,29 @@ func TestATemporaryFunctionLeavesItsBackendToThoseWhoMakeOne(t *testing.T) {
 		}
 		asker.Exec(t, "rollback")
 		connectPair(t, dsn, cluster.PrimaryNode(t).DSN).agree(t, "Parse s select count(*) from t, txid_current() | Sync", count, "Query create temp table t (id int)", count)
+	})
+}
+
+// Sessions share the plans of a record that one query fills, and that query may find another table for each.
+func TestARecordHasTheFieldsOfItsSessionsTable(t *testing.T) {
+	t.Parallel()
+	testkit.EachVersion(t, func(t *testing.T, version int) {
+		_, tap, dsn := startSmall(t, version, 1)
+		tap.Requests()
+		pgtest.Exec(t, dsn, `create table items as select 1 as n; create schema other; create table other.items as select 'a'::text as n;
+			create function first() returns text language plpgsql as 'declare r record; begin for r in select n from items loop return r.n; end loop; end'`)
+		const call = "Query select first() from txid_current()"
+		for i, path := range []string{"public", "public", "other, public", "public", "other, public"} {
+			client := pgtest.Connect(t, dsn)
+			client.Exec(t, "set search_path = "+path)
+			wantRows(t, client, call, map[bool]string{true: "1", false: "a"}[path == "public"])
+			if sent := tap.Requests().Statements; i > 0 && slices.Contains(sent, "DISCARD PLANS") {
+				t.Errorf("session %d has had the plans discarded", i)
+			}
+		}
+		earlier, hiding := pgtest.Connect(t, dsn), pgtest.Connect(t, dsn)
+		earlier.Exec(t, "create temp table basket ()", "discard temp")
+		wantRows(t, hiding, "Query create temp table items on commit drop as select 2.5 as n; select first()", "2.5")
+		wantRows(t, earlier, call, "1")
 	})
 }

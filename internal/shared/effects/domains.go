@@ -74,6 +74,8 @@ func mayNameType(text []byte, name string, types []object) bool {
 	lower := strings.ToLower(string(text))
 	if strings.Contains(lower, "u&") {
 		return true
+	} else if !strings.Contains(lower, strings.ToLower(strings.TrimLeft(name, "_"))) {
+		return false
 	}
 	words, qualified := map[string]bool{}, false
 	for _, m := range wordAfterDot.FindAllStringSubmatch(lower, -1) {

@@ -42,10 +42,8 @@ const (
 	callsTemporary // function that the same text has made, and whose plans go with it
 
 	// FoldsSetting means that a plan of the code may hold a constant that was read or computed under the server's settings.
-	// A new one comes last, since agents send these by number.
+	// It comes last, since agents send these by number.
 	FoldsSetting
-	// PlansQuery means that the code may have more than bare expressions, so that the planner's settings can choose among plans.
-	PlansQuery
 )
 
 // These are of DDL. They follow those of temporary.go.
@@ -79,6 +77,13 @@ const (
 // computesArgument is only gathered. It means that a user's function may be given a number that no numeral spells.
 const computesArgument = AttachesDeferred >> 1
 
+const (
+	// PlansQuery means that the code may have more than bare expressions, so that the planner's settings can choose among plans.
+	PlansQuery = ComparesTemporarySchema >> (1 + iota)
+	// HasSteadyRecord means that it has a record whose fields only a temporary table can give other types. See records.go.
+	HasSteadyRecord
+)
+
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged
@@ -102,6 +107,7 @@ func (w *walker) noteBody(text string) {
 // bodyTraits returns what the text of a function adds to its plans.
 func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 	var previous sqltext.Token
+	whole := s
 	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
 		if t.Kind == sqltext.String && strings.ContainsAny(s.Value(t), "."+sqltext.Hole) {
 			traits |= PlansByRole // it may be a regclass or the like that names a schema
@@ -113,6 +119,8 @@ func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 			traits |= PlansQuery
 		}
 		switch {
+		case s.Is(t, "record") && (traits&HasSteadyRecord != 0 || traits&PlansByMoment == 0 && hasOnlySteadyRecords(whole)):
+			traits |= HasSteadyRecord
 		case s.Is(t, "record", "cursor"): // a loop over a cursor declares its own record
 			traits |= PlansByMoment
 		case s.Is(t, ".") && previous.IsName():
@@ -207,6 +215,9 @@ func (w *walker) settleTraits(reached []*node, own Flags) {
 	})
 	if w.Traits&callsTemporary != 0 {
 		w.Flags |= runsCode | inlinable
+	}
+	if w.Traits&HasSteadyRecord != 0 && len(w.Sets)+len(w.Makes) > 0 {
+		w.Traits |= PlansByMoment // the path may change between a record's query and the use of its fields
 	}
 	w.Traits &^= callsVolatile | hasSetClause | callsTemporary
 }

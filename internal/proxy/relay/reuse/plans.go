@@ -178,6 +178,9 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
 			traits = ^effects.Traits(0)
 		}
+		if traits&effects.HasSteadyRecord != 0 && (b.temp.exists || effects.AnyOf(stmts, effects.Holds)) {
+			traits |= effects.PlansByMoment
+		}
 		p.judge(checks, r.Refreshes, r.Analyzer.Version())
 		p.ran, p.traits = true, p.traits|traits
 		for of := range aspects {
