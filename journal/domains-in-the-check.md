@@ -1,5 +1,7 @@
 # Changes to types, found by the backend's check
 
+*Most reads now [compare no rows](own-work.md).*
+
 ## The problem
 
 From PostgreSQL 17 each statement that used an enum, a domain, `citext` or a row variable [waited for the agent](bugs/enum-column-slows-every-statement.md), and ran at 0.02 to 0.3 of the direct rate.

@@ -42,6 +42,11 @@ That would help where it matters, when thousands of sessions warm up at once and
 
 `TestARepeatedParseMeetsChangesOnADirectConnection` wants 42501 at the Parse that follows a `REVOKE`.
 
+## What is done in its place
+
+While others are queued for the primary, a replica answers a request that only prepares plain writes, as it always does for reads. [The figures](own-work.md) are with the other changes of that day.
+A lone client still makes two trips, which no exact design can spare it.
+
 ## Wrong guesses
 
 - Only the primary's descriptions were kept at first, since a standby may lag. But the Parse of a read goes to a replica, so nothing was saved for reads. A replica's now counts if all of them have the latest change.

@@ -56,7 +56,7 @@ The last two run no code, and show the noise.
 
 | Wrong answer | Now |
 |---|---|
-| The plan of `r.id` holds the type of a record's field, so a session whose record had another got 42804 | Code with a `record` or a cursor shares no plans |
+| The plan of `r.id` holds the type of a record's field, so a session whose record had another got 42804 | Code with a cursor, or a `record` that is not [filled by one query](own-work.md), shares no plans |
 | `nextval('priv.s')` checks `USAGE` only when it is parsed | A constant with a dot counts as naming a schema |
 | `statement_timestamp()` in an `IMMUTABLE` function passed for pure, as it is not volatile | Only listed built-in functions are pure |
 | `set_config` with a variable that is true or NULL passed for local, and the setting reached the next session (`optional_word_leaks_role`) | Code that changes any setting is followed by the scrub |
