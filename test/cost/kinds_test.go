@@ -7,7 +7,7 @@ package cost
 // most is what a transaction may cost, once its sessions and backends are warm. See counts for the columns.
 var most = map[string]counts{
 	"lib/pq's read":            {added: 2, parses: 1, plans: 1, packets: 3, frontiers: 2, rounds: 2},
-	"write prepared each time": {added: 3, parses: 1, packets: 3, rounds: 2},
+	"write prepared each time": {added: 3, parses: 1, packets: 3, rounds: 1},
 	"advisory lock":            {added: 15, packets: 6, frontiers: 2, rounds: 2},
 	"tried lock":               {added: 17, parses: 2, plans: 2, packets: 6, frontiers: 2, rounds: 2},
 	"Npgsql's reset":           {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},
@@ -16,8 +16,8 @@ var most = map[string]counts{
 	"point read":               {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"read of computed names":   {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"function read":            {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"single write":             {added: 2, packets: 2, rounds: 1},
-	"function write":           {added: 2, packets: 2, rounds: 1},
+	"single write":             {added: 2, packets: 2},
+	"function write":           {added: 2, packets: 2},
 	"TPC-B":                    {added: 3, packets: 6, rounds: 5},
 	"ORM's block":              {added: 6, packets: 5, rounds: 3},
 	"row security":             {added: 6, packets: 4, rounds: 3},
@@ -25,15 +25,15 @@ var most = map[string]counts{
 	"no row matched":           {added: 3, packets: 2, rounds: 1},
 	"read-only block":          {added: 3, packets: 3, rounds: 2},
 	"read with types":          {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"row variable":             {added: 2, packets: 2, rounds: 1},
-	"domain's default":         {added: 2, packets: 2, rounds: 1},
+	"row variable":             {added: 2, packets: 2},
+	"domain's default":         {added: 2, packets: 2},
 	"block with types":         {added: 4, packets: 3, rounds: 2},
 
 	"read beside a validation":      {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"write after a temporary table": {added: 2, packets: 2, calls: 1, rounds: 1},
+	"write after a temporary table": {added: 2, packets: 2, calls: 1},
 	"read beside a migration":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
-	"write beside a migration":      {added: 2, packets: 2, rounds: 1},
-	"write in the tenth database":   {added: 2, packets: 2, rounds: 1},
+	"write beside a migration":      {added: 2, packets: 2},
+	"write in the tenth database":   {added: 2, packets: 2},
 }
 
 const schema = `

@@ -77,7 +77,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !short && (!s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind))) {
 		return false
 	}
-	if w.vouch.Ask(&r.rounds, &s.backend.withheld, w.plan.LoneWrite() && r.frontier.Latest.Hold || w.reads.Locks()); !w.journal.Verifying() {
+	if w.vouch.Ask(&r.rounds, &s.backend.withheld, s.vouching()); !w.journal.Verifying() {
 		w.clock.EndWait()
 	}
 	if !w.started {

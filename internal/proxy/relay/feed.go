@@ -64,7 +64,7 @@ func (r *Relay) askFrontier() time.Duration {
 		if !r.frontier.Awaited(polling) {
 			r.counters.Heartbeats++
 		}
-		r.frontier.Sent(r.now)
+		r.rounds.AskWith(r.frontier.Sent(r.now))
 		request := control.FrontierRequest{
 			Catalog: r.catalogs.Quote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.visibility.NeedsLook(&r.frontier, r.now, len(r.unshown) > 0),
 			NeedsFlush: r.seals.Awaited(),

@@ -15,6 +15,15 @@ type quarantine struct {
 	released *Backend // on which it finished, if it has
 }
 
+// vouching describes the request that is about to be sent, for its round.
+func (s *Session) vouching() rounds.Request {
+	w, write := s.w, s.w.plan.LoneWrite()
+	if w.replica && !s.r.cfg.SessionConsistency { // whose ticket can be older than the read
+		return rounds.Request{Arrival: w.proof.Ticket()}
+	}
+	return rounds.Request{Write: write && s.pin == 0, Later: write && s.r.frontier.Latest.Hold || w.reads.Locks()}
+}
+
 // heard notes that output for the client has come from the session's backend.
 func (s *Session) heard() {
 	w, frontier := s.w, &s.r.frontier

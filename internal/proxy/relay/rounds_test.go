@@ -76,6 +76,8 @@ func TestPromisesHoldWhileRepliesWaitForRounds(t *testing.T) {
 	}
 }
 
+const failingWrite = "insert into t values (1/0)"
+
 // newElectorate has the primary a, and that many standbys.
 func newElectorate(t *testing.T, standbys int) (*simulation, simpleClient) {
 	w := newSimulation(t, 1, 8)
@@ -97,7 +99,8 @@ func TestNoReplyLeavesOnceTheStandbysHavePromisedALaterEpoch(t *testing.T) {
 		"a read in a block":         {text: "begin; " + readCount},
 		"an error":                  {text: "select 1/0"},
 		"a reply that is held, too": {text: readCount, holding: true},
-		"a single write that fails": {text: "insert into t values (1/0)", holding: true},
+		"a single write that fails": {text: failingWrite},
+		"the same, held":            {text: failingWrite, holding: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, client := newElectorate(t, 2)
@@ -156,13 +159,56 @@ func TestDistantStandbysAreNotTakenForSilent(t *testing.T) {
 	}
 }
 
-func TestAHeldCommitOfASingleWriteNeedsNoRound(t *testing.T) {
-	w, c := newElectorate(t, 2)
-	w.wantAsync, w.window = true, 1<<20
-	w.wait(2 * time.Second)
-	before := w.relay.counters.Rounds
-	w.want("the answer", c.query(insertRow), "")
-	w.want("rounds", w.relay.counters.Rounds, before)
+func TestTheCommitOfASingleWriteNeedsNoRound(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		w, c := newElectorate(t, 2)
+		w.wantAsync, w.window = held, 1<<20
+		w.wait(2 * time.Second)
+		before := w.relay.counters.Rounds
+		w.want("the answer", c.query(insertRow), "")
+		w.want("rounds", w.relay.counters.Rounds, before)
+	}
+}
+
+// bringRounds has the next single writes take a round along.
+func (w *simulation) bringRounds(c simpleClient) {
+	w.want("a write that commits nothing", c.query(failingWrite), "22012")
+}
+
+// readBesideWrites has a client read on replicas, and returns how many rounds that took.
+func (w *simulation) readBesideWrites(c simpleClient, reads int) uint64 {
+	before, onReplicas := w.relay.counters.Rounds, w.relay.counters.ReplicaReads
+	for range reads {
+		w.want("the answer", c.query(readCount), "")
+		w.wait(50 * time.Millisecond) // or the primary would serve it
+	}
+	w.want("reads on replicas", w.relay.counters.ReplicaReads-onReplicas, uint64(reads))
+	return w.relay.counters.Rounds - before
+}
+
+func TestTheLogVouchesForReadsOnlyByWhatFollowsThem(t *testing.T) {
+	const reads = 40
+	for _, deposed := range []bool{false, true} {
+		w, c := newElectorate(t, 2)
+		w.relay.cfg.ReplicaReads, w.relay.cfg.ReplicaWait, w.writeRate = true, time.Second, 1
+		w.readBesideWrites(c, reads)
+		if rounds := w.readBesideWrites(c, reads); rounds > reads/4 {
+			t.Fatalf("%d reads beside writes took %d rounds", reads, rounds)
+		}
+
+		// The read below leaves without a round. The quorum has the last writes, and the primary hears of that late.
+		w.writeRate, w.quorumDelay = 0, 1<<30
+		w.flushed++
+		if w.agents["a"].silent = true; deposed {
+			w.agents["b"].promised, w.agents[follower].promised = 2, 2
+		}
+		w.relay.cfg.ReplicaWait = time.Hour
+		w.want("the answer before the quorum has those", c.query(readCount), noAnswer)
+		w.quorumDelay = 1
+		w.wait(20 * time.Millisecond)
+		w.want("the lease", w.relay.serving(), true)
+		w.want("whether it is answered", c.answer() != noAnswer, !deposed)
+	}
 }
 
 func TestARoundNeedsBothSetsOfVoters(t *testing.T) {
@@ -179,6 +225,7 @@ func TestARoundNeedsBothSetsOfVoters(t *testing.T) {
 // An autocommit write's reply cannot be had again.
 func TestAReplyThatWaitsForItsRoundOutlivesItsConnection(t *testing.T) {
 	w, c := newElectorate(t, 1)
+	w.bringRounds(c)
 	w.agents["a"].silent, w.agents["b"].silent = true, true
 	w.want("the answer", c.query(insertRow), noAnswer)
 	w.crash()
@@ -193,6 +240,7 @@ func TestAReplyThatWaitsForItsRoundOutlivesItsEpoch(t *testing.T) {
 	const write = insertRow + " returning 1"
 	for _, closes := range []bool{false, true} {
 		w, c := newElectorate(t, 2)
+		w.bringRounds(c)
 		w.agents["a"].silent, w.agents["b"].promised, w.agents[follower].promised = true, 2, 2
 		w.want("the answer", c.query(write), noAnswer)
 		if w.crash(); closes {

@@ -19,8 +19,10 @@ const (
 	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
 	quietAfter  = 100 * time.Millisecond // without a write
 	idleAfter   = 2 * time.Second        // without a write or a ticket
-	history     = 1024                   // requests that are remembered
 )
+
+// History is how many requests are remembered.
+const History = 1024
 
 // Ticket stands for the first frontier request sent after it was taken. Its
 // answer was therefore read later than everything known when it was taken.
@@ -47,9 +49,9 @@ type Frontier struct {
 	spared             time.Duration // see Spare
 	queueing, queuedAt time.Duration
 	readers            readers
-	sentAt             [history]time.Duration // by ticket
-	fresh              [history]control.LSN   // by ticket
-	written            [history]control.LSN   // by ticket
+	sentAt             [History]time.Duration // by ticket
+	fresh              [History]control.LSN   // by ticket
+	written            [History]control.LSN   // by ticket
 
 	// The quorum may lag by more than the history, so one ticket at a time is followed until it is safe.
 	safe, followed Ticket
@@ -85,7 +87,7 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 	if f.wanted > f.sent || f.Latest.Replaying {
 		return due
 	}
-	return max(due, f.sentAt[f.sent%history]+f.fleetGap()-now)
+	return max(due, f.sentAt[f.sent%History]+f.fleetGap()-now)
 }
 
 func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
@@ -104,10 +106,10 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 		gap = min(max(overlapGap, f.roundTrip, min(f.spared, f.readGap())), longestPace)
 	case f.paced:
 		gap = min(max(overlapGap, f.roundTrip), longestPace)
-	case inFlight == 0 && f.heard == f.sentAt[f.sent%history] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:
+	case inFlight == 0 && f.heard == f.sentAt[f.sent%History] && f.heard-max(f.moved, f.used) > idleAfter && !f.Latest.Hold:
 		gap = min(max(heartbeat, f.Latest.Lease/3), 4*heartbeat) // only the lease needs it
 	}
-	return f.sentAt[f.sent%history] + gap - now
+	return f.sentAt[f.sent%History] + gap - now
 }
 
 // Awaited reports whether anybody has asked or waits for the next request. If not, it is only a heartbeat.
@@ -115,11 +117,12 @@ func (f *Frontier) Awaited(polling bool) bool {
 	return max(f.wanted, f.readers.wanted) > f.sent || f.readers.waiting > 0 || f.readers.polling || f.paced || polling
 }
 
-// Sent notes a request.
-func (f *Frontier) Sent(now time.Duration) {
+// Sent notes a request. It returns its ticket, and whether that is the first since some read arrived.
+func (f *Frontier) Sent(now time.Duration) (t Ticket, forReads bool) {
 	f.payForRequest(now)
 	f.sent++
-	f.sentAt[f.sent%history] = now
+	f.sentAt[f.sent%History] = now
+	return f.sent, f.readers.arrived == f.sent
 }
 
 // Answer takes the reply to the oldest open request, and reports whether it
@@ -132,10 +135,10 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 	if a.Epoch != epoch || a.Lease <= 0 {
 		return false
 	}
-	for t := max(f.answered+1, f.replied-min(f.replied, history-1)); t <= f.replied; t++ {
-		f.fresh[t%history], f.written[t%history] = a.Fresh, max(a.Fresh, a.Written)
+	for t := max(f.answered+1, f.replied-min(f.replied, History-1)); t <= f.replied; t++ {
+		f.fresh[t%History], f.written[t%History] = a.Fresh, max(a.Fresh, a.Written)
 	}
-	f.answered, f.heard = f.replied, f.sentAt[f.replied%history]
+	f.answered, f.heard = f.replied, f.sentAt[f.replied%History]
 	f.roundTrip += (min(now-f.heard, 2*f.roundTrip+overlapGap) - f.roundTrip) / 16 // one stall says little
 	if !f.Live(now) {
 		f.noteLapse(now)
@@ -150,7 +153,7 @@ func (f *Frontier) Answer(now time.Duration, a *control.Frontier, epoch uint64) 
 		f.keptUp = f.heard
 	}
 	if f.followedTo <= a.Safe {
-		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%history]
+		f.safe, f.followed, f.followedTo = f.followed, f.answered, f.written[f.answered%History]
 	}
 	replicas := append(f.Latest.Replicas[:0], a.Replicas...)
 	if f.Latest = *a; a.Demand != 0 {
@@ -210,6 +213,12 @@ func (f *Frontier) Safe(t Ticket) bool {
 	return t <= f.answered && (f.written[f.slot(t)] <= f.Latest.Safe || t <= f.safe)
 }
 
+// Outlived reports whether the quorum has some of the log that only the primary can have had when the ticket was taken.
+func (f *Frontier) Outlived(t Ticket) bool {
+	flushed, answered := f.FreshAt(t)
+	return answered && f.Latest.Safe > flushed
+}
+
 // Holds reports whether what the primary has said by now may rest on a commit
 // that the quorum lacks. Leave to release it at once lasts only as long as the lease.
 func (f *Frontier) Holds(now time.Duration) bool {
@@ -218,7 +227,7 @@ func (f *Frontier) Holds(now time.Duration) bool {
 
 // slot is where an answered ticket is remembered, or the oldest that is.
 func (f *Frontier) slot(t Ticket) Ticket {
-	return max(t, f.answered-min(f.answered, history-1)) % history
+	return max(t, f.answered-min(f.answered, History-1)) % History
 }
 
 // Replayed returns how far a replica has come, and whether it may serve reads.

@@ -19,7 +19,7 @@ func (f *Frontier) Ripe(t Ticket) bool { return t <= f.ripe }
 // Ripen reports whether any ticket has become ripe since the last call.
 func (f *Frontier) Ripen(now time.Duration) bool {
 	before := f.ripe
-	f.ripe = max(f.ripe, f.sent-min(f.sent, history))
+	f.ripe = max(f.ripe, f.sent-min(f.sent, History))
 	for f.UntilRipe(now) <= 0 {
 		f.ripe++
 	}
@@ -31,7 +31,7 @@ func (f *Frontier) UntilRipe(now time.Duration) time.Duration {
 	if f.ripe == f.sent {
 		return heartbeat
 	}
-	return f.sentAt[(f.ripe+1)%history] + f.lag - now
+	return f.sentAt[(f.ripe+1)%History] + f.lag - now
 }
 
 // Learn moves the lag, up to a limit, by whether a read found its replica fresh.

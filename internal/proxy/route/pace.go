@@ -23,6 +23,7 @@ type Reader uint16
 // readers is the demand for requests that may be spaced.
 type readers struct {
 	wanted  Ticket
+	arrived Ticket // taken when the latest read did
 	waiting int
 	polling bool
 	paidTo  time.Duration // when the last request would have been sent, had there been no bursts
@@ -35,6 +36,7 @@ type readers struct {
 // NoteReader counts a session that reads from replicas.
 func (f *Frontier) NoteReader(now time.Duration, session *Reader) {
 	r := &f.readers
+	r.arrived = f.sent + 1
 	if age := now - r.windowAt; age >= readerWindow {
 		if r.previous = r.count; age >= 2*readerWindow {
 			r.previous = 0

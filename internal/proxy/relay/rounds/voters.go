@@ -5,7 +5,8 @@
 // a majority of the voters, asked after its request arrived, has promised no later epoch. The primary counts
 // without being asked, since its server or its frontier has answered as that epoch's.
 //
-// A round leaves with the requests that it is for, and goes to as few standbys' agents as will do.
+// A round leaves with the requests that it is for, or with the frontier request that they wait for, unless the log
+// will prove as much. It goes to as few standbys' agents as will do.
 // It costs the primary's host nothing unless they are silent. See journal/rounds.md.
 package rounds
 
@@ -56,15 +57,22 @@ type Voters struct {
 	roundTrip time.Duration // until the standbys confirm a round, smoothed
 	timed     control.Round // one at a time
 	timedAt   time.Duration
+
+	habits
 }
 
 // Ask returns a round that has yet to be sent, or zero if the primary is a majority by itself.
 func (q *Voters) Ask() control.Round {
+	q.wanted = max(q.wanted, q.next())
+	return q.next()
+}
+
+// next is Ask for a round that may never be needed.
+func (q *Voters) next() control.Round {
 	if len(q.voters) < 2 {
 		return 0
 	}
-	q.wanted = q.sent + 1
-	return q.wanted
+	return q.sent + 1
 }
 
 // Stands reports whether a round is confirmed.
@@ -90,7 +98,7 @@ func (q *Voters) Follow(host Host, view *control.View) {
 		}
 	}
 	if len(q.voters) < 2 {
-		q.sent = max(q.sent, q.wanted)
+		q.sent = max(q.sent, q.wanted, slices.Max(q.tickets[:]))
 		q.confirmed = q.sent
 	}
 }

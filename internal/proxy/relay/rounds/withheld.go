@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"holdfast/internal/proxy/replay"
-	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 )
 
@@ -66,39 +65,4 @@ func (h *Withheld) Release(allows func(control.Round) bool, read func(p []byte, 
 		h.input = nil
 	}
 	return true, h.closed
-}
-
-// Vouch is the round on which an attempt's replies rest.
-type Vouch struct {
-	vouchedBy control.Round // the one that was asked for with its latest request
-	owesRound bool          // none was; see Ask
-}
-
-// Ask comes before a request is sent to a backend. A single write whose reply will be held goes without:
-// the quorum cannot have its commit if a later epoch has begun. It gets a round only if it turns out to commit nothing.
-func (v *Vouch) Ask(q *Voters, on *Withheld, heldWrite bool) {
-	if v.owesRound = heldWrite; !heldWrite {
-		v.vouchedBy = q.Ask()
-		on.round = v.vouchedBy
-	}
-}
-
-// Owed reports whether the latest request went without.
-func (v *Vouch) Owed() bool { return v.owesRound }
-
-// AskOwed comes when such a write's replies begin to wait for their proof.
-func (v *Vouch) AskOwed(q *Voters, c *replay.Commit) {
-	if v.owesRound && (!c.Logged || c.Phase() != replay.Confirmed) {
-		v.vouchedBy = q.Ask()
-	}
-}
-
-// Awaits reports whether a reply that is held for a claim must go on waiting for its round.
-func (v *Vouch) Awaits(q *Voters, f *route.Frontier, claim route.Claim) bool {
-	if q.Stands(v.vouchedBy) {
-		return false
-	}
-	_, proven := f.Proves(claim)
-	q.awaited = q.awaited || proven
-	return true
 }
