@@ -19,17 +19,21 @@ func Conn(c net.Conn, err error) (net.Conn, error) {
 		return c, err
 	}
 	raw, err := socket.SyscallConn()
-	return &conn{c, raw}, err
+	return &conn{Conn: c, raw: raw}, err
 }
 
 type conn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw   syscall.RawConn
+	apart *apart // nil unless it has been set apart
 }
 
 func (c *conn) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
+	}
+	if c.apart != nil {
+		return c.readApart(p)
 	}
 	var errno syscall.Errno
 	err = c.raw.Read(func(fd uintptr) bool {
@@ -47,10 +51,10 @@ func (c *conn) Write(p []byte) (n int, err error) {
 	err = c.raw.Write(func(fd uintptr) bool {
 		for errno = 0; errno == 0 && n < len(p); {
 			var sent int
-			sent, errno = transfer(unix.SYS_SENDTO, fd, p[n:], unix.MSG_NOSIGNAL)
+			sent, errno = transfer(unix.SYS_SENDTO, fd, p[n:], unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
 			n += sent
 		}
-		return errno != unix.EAGAIN
+		return errno != unix.EAGAIN || c.apart != nil
 	})
 	return n, c.failure("write", err, errno)
 }

@@ -92,7 +92,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		admin:     admin,
 		amend:     amend,
 		ddlSecret: rand.Text()[:secretLength],
-		positions: newPool(maintenance, amend, 1, 1),
+		positions: newPool(maintenance, func(c *pgx.ConnConfig) { amend(c); dialBy(c, rawio.Apart) }, 1, 1),
 		flushes:   newPool(local, amend, 1, 1),
 		roles:     newPool(roles, amend, 1, 1),
 		scans:     newPool(maintenance, amend, 1, 1),
@@ -121,7 +121,7 @@ func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int3
 	cfg.HealthCheckPeriod, cfg.MaxConnIdleTime, cfg.MaxConnLifetime = time.Second, time.Minute, forever
 	cfg.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
 		amend(c)
-		dialRaw(c)
+		dialBy(c, rawio.Conn)
 		return nil
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), cfg)
@@ -131,10 +131,10 @@ func newPool(conn *pgx.ConnConfig, amend func(*pgx.ConnConfig), least, most int3
 	return pool
 }
 
-func dialRaw(c *pgx.ConnConfig) {
+func dialBy(c *pgx.ConnConfig, wrap func(net.Conn, error) (net.Conn, error)) {
 	dial := c.DialFunc
 	c.DialFunc = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		return rawio.Conn(dial(ctx, network, addr))
+		return wrap(dial(ctx, network, addr))
 	}
 }
 

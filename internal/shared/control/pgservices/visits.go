@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/rawio"
 )
 
 // A server lets a superuser past a database's CONNECTION LIMIT, but counts it against others, unless it is
@@ -17,7 +18,7 @@ func (s *Services) loginTo(database string) *pgx.ConnConfig {
 	cfg := s.admin.Copy()
 	cfg.Database = database
 	s.amend(cfg)
-	dialRaw(cfg)
+	dialBy(cfg, rawio.Conn)
 	return cfg
 }
 

@@ -1,11 +1,8 @@
 package server
 
 import (
-	"bufio"
 	"context"
-	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -13,6 +10,7 @@ import (
 
 	"holdfast/internal/shared/commitmode"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/rawio"
 	"holdfast/internal/shared/wait"
 )
 
@@ -20,7 +18,8 @@ import (
 type frontier struct {
 	term     *term
 	samples  wait.Batcher[struct{}, sample]
-	progress progress           // used only within a run of samples
+	progress progress // used only within a run of samples
+	desk     rawio.Desk[*inquirer]
 	flush    chan time.Duration // asks for one, and says how long it will be on its way
 
 	mu      sync.Mutex
@@ -50,7 +49,7 @@ type reader struct {
 func newFrontier(t *term) *frontier {
 	// The catalog value starts above any of an earlier epoch, and far from any that an earlier agent has given.
 	f := &frontier{term: t, catalog: t.epoch<<43 + rand.Uint64N(1<<42), readers: map[*reader]struct{}{}, quoted: make(chan struct{})}
-	f.samples.Run, f.flush = f.takeSample, make(chan time.Duration, 1)
+	f.samples.Run, f.desk.Serve, f.flush = f.takeSample, f.serveTogether, make(chan time.Duration, 1)
 	go f.keepFlushing()
 	return f
 }
@@ -123,54 +122,18 @@ func (s *Server) serveFrontier(w http.ResponseWriter, r *http.Request) {
 	}
 	defer control.HangUp(conn)
 	t := askedTerm()
-	if t == nil {
+	if t == nil || rawio.SetApart(conn) != nil {
 		return
 	}
 	defer context.AfterFunc(t.ctx, func() { control.HangUp(conn) })()
 	// A proxy that has lost its share must not renew its lease before it learns that.
 	defer context.AfterFunc(s.fleet.presence(r.FormValue("id")), func() { control.HangUp(conn) })()
-	t.frontier.serve(conn, r.FormValue("id"), &reader{proxy: r.FormValue("id")})
+	t.frontier.serve(&inquirer{conn: conn, reader: reader{proxy: r.FormValue("id")}})
 }
 
-func (f *frontier) serve(conn net.Conn, proxy string, r *reader) {
-	f.mu.Lock()
-	f.readers[r] = struct{}{}
-	f.mu.Unlock()
-	defer f.retire(r)
-	answer := f.term.gated(proxy, func(asked control.FrontierRequest) control.Frontier { return f.answer(r, asked) })
-	in := bufio.NewReader(conn)
-	var request [control.RequestSize]byte
-	var out []byte
-	for {
-		// One sample answers all the requests that have arrived.
-		requests := 0
-		for ; requests == 0 || in.Buffered() >= control.RequestSize; requests++ {
-			if _, err := io.ReadFull(in, request[:]); err != nil {
-				return
-			}
-		}
-		var asked control.FrontierRequest
-		control.ParseFrontierRequest(request[:], &asked)
-		reply, ok := answer(asked)
-		if !ok {
-			return
-		}
-		out = out[:0]
-		for range requests {
-			out = control.AppendFrontier(out, &reply)
-		}
-		if _, err := conn.Write(out); err != nil {
-			return
-		}
-	}
-}
-
-// voidPause keeps a proxy that asks again at once from spinning.
-const voidPause = 2 * time.Millisecond
-
-func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Frontier {
+// answer needs a sample that was begun after the request arrived.
+func (f *frontier) answer(r *reader, asked control.FrontierRequest, s sample, err error) control.Frontier {
 	t := f.term
-	s, err := f.samples.Await(struct{}{}) // a sample ends with the term
 	visible := t.visible(&s, asked.NeedsVisible)
 	reply := control.Frontier{Epoch: t.epoch}
 	if err == nil && !s.quorumLost {
@@ -189,9 +152,6 @@ func (f *frontier) answer(r *reader, asked control.FrontierRequest) control.Fron
 		case f.flush <- s.transit:
 		default:
 		}
-	}
-	if reply.Lease == 0 {
-		time.Sleep(voidPause)
 	}
 
 	f.mu.Lock()

@@ -81,10 +81,13 @@ func (s *shown) observe(end control.LSN, unshown []string) control.LSN {
 	return visible
 }
 
+// needsLook reports whether only the locks can tell a proxy what it needs.
+func (s *sample) needsLook(needed bool) bool { return needed && s.keptBack && s.visible < s.Flushed }
+
 // visible returns Frontier.Visible for a sample, after a reading if one is needed and due.
 func (t *term) visible(s *sample, needed bool) control.LSN {
 	v := &t.visibility
-	if !needed || !s.keptBack || s.visible >= s.Flushed || !v.reading.TryLock() {
+	if !s.needsLook(needed) || !v.reading.TryLock() {
 		return s.visible
 	}
 	began := time.Now()
