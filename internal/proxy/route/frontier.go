@@ -19,6 +19,9 @@ const (
 	longestPace = 8 * time.Millisecond   // between requests for replies that the primary gave
 	quietAfter  = 100 * time.Millisecond // without a write
 	idleAfter   = 2 * time.Second        // without a write or a ticket
+
+	// longestConfirmGap is as long as the agent of a large fleet rests between samples.
+	longestConfirmGap = time.Millisecond
 )
 
 // History is how many requests are remembered.
@@ -87,7 +90,16 @@ func (f *Frontier) Due(now time.Duration, polling bool) time.Duration {
 	if f.wanted > f.sent || f.Latest.Replaying {
 		return due
 	}
-	return max(due, f.sentAt[f.sent%History]+f.fleetGap()-now)
+	gap := f.fleetGap()
+	if f.confirms() {
+		gap = min(gap, longestConfirmGap)
+	}
+	return max(due, f.sentAt[f.sent%History]+gap-now)
+}
+
+// confirms reports whether replies wait for a request that can leave now, though their commits have waited on the server already.
+func (f *Frontier) confirms() bool {
+	return f.paced && f.Latest.Wary && !f.Latest.Hold && f.sent == f.replied
 }
 
 func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
@@ -97,7 +109,7 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 		return heartbeat
 	case wanted && inFlight == 0:
 		return 0
-	case polling && inFlight == 0:
+	case polling && inFlight == 0, f.confirms():
 		gap = min(max(pollGap, f.spared/4), mostSpared*pollGap)
 	case polling, wanted:
 		// Each request costs the primary's machine, and more would save little time.

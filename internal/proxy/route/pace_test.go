@@ -110,3 +110,14 @@ func TestALargeFleetPollsNoMoreThanASmallOne(t *testing.T) {
 		t.Error("an urgent request waits")
 	}
 }
+
+func TestACommitsConfirmationDoesNotWaitForALargeFleet(t *testing.T) {
+	for hold, want := range map[bool]time.Duration{false: time.Millisecond, true: 3600 * time.Microsecond} {
+		var f Frontier
+		f.Sent(time.Minute)
+		f.Answer(time.Minute, &control.Frontier{Epoch: 1, Lease: time.Second, BusyProxies: 12, Wary: true, Hold: hold}, 1)
+		if f.Pace(true, false); f.Due(time.Minute, false) != want {
+			t.Errorf("with Hold %v it is due after %v, want %v", hold, f.Due(time.Minute, false), want)
+		}
+	}
+}
