@@ -21,7 +21,7 @@ The prototype read only `jsonlog`. That needs the logging collector, and so a re
 |---|---|
 | A switch over the flags of `effects`, as in the prototype | A second copy of the rules, which would drift with each change to the relay |
 | Playing the log through a relay with simulated backends | One copy, but the log has no replies, and most of what a relay does follows from those |
-| Giving the deciding packages the facts that the relay would | Chosen: `effects.ProvenRead`, `sight.Made`, `commit.RiskOf`, `replay.Basis.Bar`, `tenure.DependencyOf` and `cursors.MayRunTwice` |
+| Giving the deciding packages the facts that the relay would | Chosen: `effects.ProvenRead`, `sight.Made`, `commit.RiskOf`, `replay.Basis.Bar`, `tenure.DependencyOf`, `blockread.Block` and `cursors.MayRunTwice` |
 
 One rule stood in the relay's top package, and moved to `sight.Made.Beyond` for this. Three facts that a proxy has from replies are guessed from the text:
 whether a statement returns rows, what a session's default isolation has become, and which kind of pin it takes.
@@ -41,6 +41,6 @@ Now a guest's copy of the text is rewritten, and the agent's is as it was. I exp
 The first comparison with a proxy's counters sampled a quarter of four seconds, which for the small programs was 23 to 52 transactions. Two of fifteen were off by 11 and 16 points.
 Such a sample has a standard error of 6 to 8 points, so it showed nothing either way, and the manual asks for a few thousand transactions.
 In runs of ten seconds those two were within 5 points, but Django's admin was off by 12: 57.7% against 69.8%. It had been off by 9.9 before, so that was no noise.
-Its server-side cursors were counted as pins, and each `FETCH` and `CLOSE` as a transaction on the primary. The proxy keeps such a cursor and answers those itself, and the assessment now does likewise.
+Its server-side cursors were counted as pins, and each `FETCH` and `CLOSE` as a transaction on the primary. The proxy keeps such a cursor and answers those itself, and the assessment now does likewise: 68.1% against 69.8%.
 
 Each file of 1 GB took 12 to 17 s on one core, in 74 MB. So nothing is parallel, and the standard library's JSON and CSV readers stay.

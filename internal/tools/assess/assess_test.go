@@ -41,6 +41,8 @@ var traffic = [][2]string{
 	{"declare c cursor with hold for select * from t | fetch 10 c | close c", ""},
 	{"begin | declare d cursor with hold for select * from t | commit | close d", "held_cursors held_cursors"},
 	{"begin | select draw() | commit", "drawn_by_code"},
+	{"begin | select v from u | select v from t where id = 1 | update u set v = null where id = 1 | select v from u | commit", "in_block in_block"},
+	{"begin isolation level repeatable read | select v from u | commit", "snapshot_isolation"},
 	{"select * from gone", "missing_object"},
 	{"set default_transaction_isolation = 'repeatable read'", ""},
 	{"select * from u", ""},
@@ -100,7 +102,7 @@ func TestARoleWithNoPrivilegeAssessesAServerAndItsLog(t *testing.T) {
 			var text strings.Builder
 			testkit.Must(t, r.Print(&text, 100))
 
-			got := map[string]int{"replica": r.Total.OnReplicas}
+			got := map[string]int{"replica": r.Total.OnReplicas, "in_block": r.Total.BlockReads}
 			for _, f := range r.Faults {
 				got[f.Reason] += f.Transactions
 			}

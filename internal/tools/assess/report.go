@@ -40,6 +40,10 @@ type Counts struct {
 	Contended    int `json:"contended"`
 	Pins         int `json:"pins"`
 	Unknown      int `json:"unknown"`
+
+	// These are of statements: all that take a snapshot, and those of them within a block that a replica could answer.
+	Queries    int `json:"queries"`
+	BlockReads int `json:"block_reads"`
 }
 
 func (c *Counts) of(kind Kind) *int {
@@ -48,6 +52,7 @@ func (c *Counts) of(kind Kind) *int {
 
 func (c *Counts) add(more Counts) {
 	c.Transactions, c.OnReplicas = c.Transactions+more.Transactions, c.OnReplicas+more.OnReplicas
+	c.Queries, c.BlockReads = c.Queries+more.Queries, c.BlockReads+more.BlockReads
 	for kind := range kinds {
 		*c.of(kind) += *more.of(kind)
 	}
@@ -131,6 +136,9 @@ func (r *Report) printShares(b *strings.Builder) {
 		row("(all)", r.Total)
 	}
 	_ = w.Flush() // to memory
+	if all := r.Total; all.BlockReads > 0 {
+		fmt.Fprintf(b, "\nUnder load, replicas could also answer up to %d reads within transaction blocks, which is %s of all queries.\n", all.BlockReads, share(all.BlockReads, all.Queries))
+	}
 }
 
 func share(n, of int) string {

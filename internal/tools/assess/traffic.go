@@ -173,6 +173,7 @@ func (tr *traffic) judge(s *session, st *statement, q *effects.Query, line *serv
 	if level, changes := st.defaultIsolation(); changes {
 		s.isolation = level
 	}
+	t.noteQuery(q, st)
 	t.add(st)
 }
 
@@ -197,7 +198,7 @@ func (tr *traffic) finish() {
 func (tr *traffic) end(s *session) {
 	t, db := s.open, s.db
 	s.open = nil
-	db.Transactions++
+	db.Transactions, db.Queries = db.Transactions+1, db.Queries+t.queries
 	if t.faults[NotReplayed].reason == "" {
 		t.faults[Unknown] = cmp.Or(t.faults[Unknown], t.drawn)
 	}
@@ -205,7 +206,7 @@ func (tr *traffic) end(s *session) {
 		tr.count(db, Unknown, t.faults[Unknown])
 		return
 	}
-	if t.onReplica() {
+	if db.BlockReads += t.blockReads; t.onReplica() {
 		db.OnReplicas++
 	}
 	if t.faults[NotReplayed].reason != "" {

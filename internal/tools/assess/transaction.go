@@ -1,6 +1,7 @@
 package assess
 
 import (
+	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/cursors"
 	"holdfast/internal/proxy/relay/placing"
@@ -21,6 +22,9 @@ type transaction struct {
 	made     sight.Made
 	commit   replay.Commit
 	tenure   tenure.Tenure
+	reads    blockread.Block
+
+	queries, blockReads int // see Counts
 
 	// The first statement at fault, of each kind.
 	faults [kinds]fault
@@ -41,6 +45,19 @@ type statement struct {
 func (t *transaction) blame(kind Kind, reason string, st *statement) {
 	if t.faults[kind].reason == "" {
 		t.faults[kind] = fault{reason, st.shape()}
+	}
+}
+
+// noteQuery comes ahead of add. q is the statement's request.
+func (t *transaction) noteQuery(q *effects.Query, st *statement) {
+	if effects.TakesSnapshot(st.Statement) {
+		t.queries++
+	}
+	if !t.block || effects.OpensBlock(st.Statement) {
+		return
+	}
+	if t.reads.Note(q, q.Statements, 0); t.reads.Considers(0) && blockread.Detachable(q) != nil && !t.snapshot {
+		t.blockReads++
 	}
 }
 
