@@ -7,15 +7,20 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/httpjson"
+	"holdfast/internal/shared/wait"
 )
 
 const (
 	copyPath     = "/agent/1/copy"
 	takeoverPath = "/agent/1/takeover"
 )
+
+// seizePatience lets an etcd that has only just started choose a leader.
+const seizePatience = 5 * time.Second
 
 func (a *Agent) serveTakeovers(mux *http.ServeMux) {
 	handle(mux, copyPath, func(context.Context, request) (cluster.Copy, error) {
@@ -27,6 +32,9 @@ func (a *Agent) serveTakeovers(mux *http.ServeMux) {
 		}
 		a.store.Remember(r.Plan.Record)
 		record, err := a.store.Seize(ctx, r.Plan.Region, r.Plan.Change)
+		for began := time.Now(); err != nil && time.Since(began) < seizePatience && wait.Sleep(ctx, awaitPause) == nil; {
+			record, err = a.store.Seize(ctx, r.Plan.Region, r.Plan.Change)
+		}
 		if err != nil {
 			return record, fmt.Errorf("the etcd of region %s needs a majority of its members: %w", r.Plan.Region, err)
 		}

@@ -59,7 +59,7 @@ func (n *Node) Snapshot() Snapshot {
 		s.Follows = n.reign.follows
 	}
 	s.SharesFiles, s.WantsCauses = n.reign != nil && n.sharesFiles(), n.wantsCauses()
-	if beat := n.upstream(); beat != nil {
+	if beat := n.watch.beat; beat != nil && n.since(n.watch.beatAt) < n.allowedSilence() {
 		s.HearsPrimary = beat.Open && !beat.Starved
 	}
 	if !n.isOpen() {
