@@ -11,10 +11,9 @@ import (
 
 // oldHome is the side that a takeover has left behind, with the store that it still has.
 type oldHome struct {
-	record cluster.Record
-	floor  uint64
-	// longest is the best log among the takeover's voters.
-	longest []entry
+	record  cluster.Record
+	floor   uint64
+	arrived []commit // the acknowledged ones that some voter of the takeover had
 	served  bool
 }
 
@@ -49,8 +48,10 @@ func (w *world) takeOver(region string) error {
 	}
 	w.log("TAKEOVER by %v", plan.Voters)
 	w.old = &oldHome{record: w.record, floor: plan.Floor}
-	best := slices.MaxFunc(plan.Voters, func(a, b string) int { return w.host(a).position().Compare(w.host(b).position()) })
-	w.old.longest, w.record = slices.Clip(w.host(best).disk.log), plan.Record
+	w.old.arrived = slices.DeleteFunc(slices.Clone(w.acknowledged), func(c commit) bool {
+		return !slices.ContainsFunc(plan.Voters, func(name string) bool { return w.host(name).has(c) })
+	})
+	w.record = plan.Record
 	w.change(plan.Change)
 	return nil
 }
@@ -60,8 +61,8 @@ func (w *world) checkTakeover(h *host) {
 	if w.old == nil || w.old.served {
 		return
 	}
-	if longest := w.old.longest; len(h.disk.log) < len(longest) || h.disk.log[len(longest)-1] != longest[len(longest)-1] {
-		w.violate("%s has taken over without the region's longest log", h.member.Name)
+	if slices.ContainsFunc(w.old.arrived, func(c commit) bool { return !h.has(c) }) {
+		w.violate("%s has taken over without a commit that had reached its region", h.member.Name)
 	}
 	w.old.served = true
 	w.acknowledged = slices.DeleteFunc(w.acknowledged, func(c commit) bool {
