@@ -94,6 +94,20 @@ func TestAFarWinnerThatCannotCommitMakesWay(t *testing.T) {
 	}
 }
 
+func TestAFarWinnerHasNoOldVoterRebuiltBeforeItOpens(t *testing.T) {
+	w := calmRegions(t)
+	old := w.primary()
+	w.tendMoves()
+	w.askMove()
+	w.runUntil(time.Second, func() bool { return w.record.Claimed > w.record.Epoch })
+	w.run(50 * ms)
+	w.noStore = true
+	unsent := old.append(w.record.Epoch)
+	if w.run(3 * time.Second); w.hosts[3].server.epoch != w.record.Claimed || !old.has(unsent) {
+		t.Errorf("db4 has not been promoted, or %s has given up its log", old.member.Name)
+	}
+}
+
 func TestAFailoverStaysAtHomeWhileAMoveIsWanted(t *testing.T) {
 	w := calmRegions(t)
 	w.askMove()
@@ -101,7 +115,7 @@ func TestAFailoverStaysAtHomeWhileAMoveIsWanted(t *testing.T) {
 	w.hosts[1].stalled, w.hosts[2].stalled = true, true // so that the far logs are the longest
 	w.run(300 * ms)
 	w.primary().powerOff()
-	w.run(100 * ms)
+	w.run(600 * ms) // and the far votes the first
 	w.hosts[1].stalled, w.hosts[2].stalled = false, false
 	if !w.opensWithin(3*time.Second) || w.record.Home() != "west" {
 		t.Errorf("the record is %+v", w.record)

@@ -81,6 +81,30 @@ func TestATakeoverIsRefusedWhileThePrimaryIsHeard(t *testing.T) {
 	}
 }
 
+func TestATakeoverWaitsForTheLongestLog(t *testing.T) {
+	w := calmRegions(t)
+	w.hosts[3].stalled, w.hosts[4].stalled = true, true
+	w.run(300 * ms)
+	w.cutLink(true)
+	w.hosts[3].stalled, w.hosts[4].stalled = false, false
+	if w.run(2 * time.Second); w.takeOver("east") != nil {
+		t.Fatal("it is refused")
+	}
+	w.hosts[5].frozen = true
+	w.run(2 * time.Second)
+	if w.hosts[5].thaw(); !w.runUntil(5*time.Second, func() bool { return w.primary() != nil }) {
+		t.Errorf("the record is %+v", w.record)
+	}
+}
+
+func TestATakeoverOutranksAnyRecordOfTheOldHome(t *testing.T) {
+	old := cluster.Record{Version: 900, Claimed: 300, Epoch: 300, Voters: []string{"added-since"}}
+	taken := cluster.Record{Version: 9, Claimed: 103, Epoch: 103, Takeover: cluster.Takeover{Floor: 102}}
+	if !taken.Newer(old) || old.Newer(taken) {
+		t.Error("the old home's record would be stored again")
+	}
+}
+
 func TestTheOldHomeStopsAndRejoins(t *testing.T) {
 	w := calmRegions(t)
 	for _, region := range []string{"east", "west", "east"} {
