@@ -138,7 +138,7 @@ func (s *Session) checkTerms(stmts []effects.Statement) flow.Step {
 	w := s.w
 	for i := range stmts {
 		switch st := &stmts[i]; {
-		case w.plan.Read() && !effects.ProvenRead(st):
+		case !w.plan.Admits(st):
 			return flow.Step{Kind: flow.RestartAsWrite}
 		case w.sets.Borrower() != nil && !w.plan.Read() && !placing.StackableWrite(st): // what it has borrowed may no longer do
 			return flow.Step{Kind: flow.RestartUnstacked}

@@ -10,7 +10,7 @@ var placementFates = []fated{
 	{derived, "Clock: due", "it is a reading of the process's own clock"},
 	{summedUp, "Train: joined", "start live"},
 	{summedUp, "Plan: read; quarantine: released", "doubt marked proven uncovered locking replied"},
-	{derived, `placement: opener givenAll cursorUnfit; Avoidance: reasons missed evicted; Plan: surveyed onlyReads short callsCode lone; Turn: servedFor; queuing: request alias; Train:
+	{derived, `placement: opener givenAll cursorUnfit; Avoidance: reasons missed evicted; Plan: surveyed onlyReads prepares short callsCode lone; Turn: servedFor; queuing: request alias; Train:
 		joinable; routing: stalled replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "Attempt[holdfast/internal/proxy/relay.exposed]: exposure sending", "the agent keeps an exposure until its backend is gone"},
 	{safelyLost, "Singly: left; Place: since", "they choose among ways that are all right"},

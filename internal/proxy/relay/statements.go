@@ -213,7 +213,9 @@ func (s *Session) described(e *expect, types, description []byte) {
 		s.backend.lose(nil)
 		return
 	}
-	st.Checked = s.class.db.Changes()
+	if st.Checked = s.class.db.Changes(); w.replica && !effects.ProvenReads(st.Query.Statements) {
+		st.Checked = w.schemaThen.Changes // a write cannot run again if the primary has other columns by now
+	}
 }
 
 // describedToNobody is described for a session that has left.

@@ -19,6 +19,7 @@ func (s *Session) survey() bool {
 	req := placing.Request{
 		First: w.first, Input: w.unread(), InBlock: w.HasBlock(), HasPortals: !w.portals.Empty(), MayBeRead: s.told != nil && s.hub == nil,
 		MayFormTrain: r.cfg.ReplicaReads && w.singly.Over() && w.proof.Ticket() == 0 && !w.history.Recovered(), StackDepth: r.cfg.StackDepth,
+		PrimaryBusy: s.class.Primary.Waiting() > 0,
 	}
 	if w.Script.Active() {
 		req.Simple, req.Query, req.AtStart = w.Script.Message(), w.Script.Query(), w.Script.Next() == 0

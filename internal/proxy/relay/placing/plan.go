@@ -3,6 +3,7 @@ package placing
 import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/route"
+	"holdfast/internal/shared/effects"
 )
 
 // Plan is what the survey has made of an attempt. The zero value is of one that has yet to be surveyed, and counts as a write.
@@ -11,6 +12,7 @@ type Plan struct {
 	onlyReads bool // it is one batch of proven reads
 	read      bool // and is not distrusted
 	short     bool // it may be stacked, as far as the survey can tell
+	prepares  bool // it runs nothing, so the statements that it names may be writes
 	callsCode bool // of a user's
 	lone      bool // the request is one plain write and nothing else
 }
@@ -20,7 +22,8 @@ type Plan struct {
 func (p *Plan) Survey(of Statements, req *Request, avoid *Avoidance, train *Train) bool {
 	p.read, p.short, p.callsCode, train.joinable = false, false, false, 0
 	v := surveyor{Request: *req, of: of, read: req.MayBeRead && !req.InBlock && avoid.reasons&noRead == 0, short: !avoid.Distrusted()}
-	if req.MayFormTrain && !avoid.trains() {
+	v.onlyPrepares = v.read && req.PrimaryBusy && req.Simple == nil && !req.HasPortals && req.First != nil && !effects.ProvenReads(req.First.Statements) && runsNothing(req.Input)
+	if p.prepares = v.onlyPrepares; req.MayFormTrain && !avoid.trains() && !p.prepares {
 		v.mostInTrain = req.StackDepth
 	}
 	switch {
@@ -55,6 +58,9 @@ func (p *Plan) OnlyReads() bool { return p.onlyReads }
 
 // Read reports whether it is also sent as one, with no marker.
 func (p *Plan) Read() bool { return p.read }
+
+// Admits reports whether a statement may be sent under the plan.
+func (p *Plan) Admits(st *effects.Statement) bool { return !p.read || mayBeInRead(st, p.prepares) }
 
 // Short reports whether it is a read that may be stacked, as far as the survey can tell.
 func (p *Plan) Short() bool { return p.short }

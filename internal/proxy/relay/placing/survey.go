@@ -29,6 +29,7 @@ type Request struct {
 	InBlock, HasPortals bool
 	MayBeRead           bool // it is a client's, who has been greeted
 	MayFormTrain        bool // as far as the settings and the session go
+	PrimaryBusy         bool // others are queued for its backends
 	StackDepth          int
 }
 
@@ -38,6 +39,7 @@ type surveyor struct {
 	mostInTrain            int // requests, with this one
 	of                     Statements
 	read, short, callsCode bool
+	onlyPrepares           bool // its first batch runs nothing, and may prepare writes
 	joinable               int
 	count                  int // statements that it prepares or runs
 	size                   int // of the input that it has been through
@@ -47,11 +49,28 @@ func (v *surveyor) add(q *effects.Query) {
 	v.short = v.short && (q == v.First || v.of.Quick(q))
 	for i := range q.Statements {
 		st := &q.Statements[i]
-		v.read, v.callsCode = v.read && effects.ProvenRead(st), v.callsCode || st.RunsCode
+		v.read, v.callsCode = v.read && mayBeInRead(st, v.onlyPrepares), v.callsCode || st.RunsCode
 		// Only the first statement's settings can go in the prelude.
 		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 		v.short = v.short && !late && (q == v.First || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)
 	}
+}
+
+// A standby parses and describes a write as the primary does. With the proof of freshness that a read has, it goes by the same
+// definitions, rights and configuration. That costs its client the wait for the proof, so it is done only while the primary is busy.
+
+func mayBeInRead(st *effects.Statement, onlyPrepared bool) bool {
+	return effects.ProvenRead(st) || onlyPrepared && StackableWrite(st) && st.Flags&effects.Unlogged == 0 && !st.ParseDraws && !st.Unseen
+}
+
+// runsNothing reports whether the input begins with a whole batch that only prepares, describes and closes.
+func runsNothing(input []byte) bool {
+	for msg := range wire.Messages(input) {
+		if msg[0] != wire.Parse && msg[0] != wire.Describe && msg[0] != wire.Close {
+			return msg[0] == wire.Sync
+		}
+	}
+	return false
 }
 
 // train counts the short reads that follow one. They take its settings, as the later statements of a batch do.
