@@ -72,6 +72,34 @@ Waiting gains nothing once every reader waits, so the gap shrinks while fewer th
 
 The idle cost is nearly as it was. Half of it is the runtime's waking for many small timers: the status poll, the watches for DDL and the heartbeats. They set how soon a failure or a change is found, and were left alone.
 
+## One goroutine for all proxies
+
+With 12 proxies a request cost the agent about 220 µs and its session 110. Of the agent's profile, 31% was Go's scheduler and 14% the two sends. Each request woke a goroutine, each shared sample another, and the query's timers a second thread.
+
+| Option | Verdict |
+|---|---|
+| The proxy's own event loop in the agent | Argued only. It takes only sockets that it has made, and brings the checkpoints along |
+| Read the positions from the server's memory | Argued only. The flush position is behind no exported symbol, and the senders' offsets change with the release |
+| **One goroutine reads all requests, samples and answers** | Chosen, as `rawio.Desk`. The sockets leave the runtime's poller, which would wake a thread for each packet even with nobody waiting. A busy desk waits on its own thread, as the sample's connection does. An idle one parks on a one-shot `epoll` |
+| **It rests 125 µs for each busy proxy beyond two, up to 1 ms** | Chosen with it. Requests that come meanwhile wake nobody |
+| Reads' gaps of 0.1 ms a proxy in place of 0.25, and the fleet's of 0.2 in place of 0.4 | Built. It made 7% more requests, and no gain in latency showed at a rate that four cores carry. Not kept |
+
+The replays, void answers and a look at the locks stay with each connection's own goroutine, so they delay nobody else.
+
+[`account.py`](../experiments/frontier-cost), on PostgreSQL 18 and four cores of a machine at a load of 30 to 80. Each pair is two runs, in % of a core, of which idleness is 13 to 19 and 4 to 7.
+
+| Proxies, nodes | Operations a second | The agent before | After | Its sessions before | After |
+|---|---|---|---|---|---|
+| 12, 1+2 | 2,000, 15% writes | 42.5, 50.9 | 33.5, 33.2 | 22.5, 25.1 | 20.3, 19.1 |
+| 12, 1+2 | 2,000 reads | 41.0 | 31.7 | 19.0 | 15.8 |
+| 2, 1+2 | 3,000, 30% writes | 41.4, 35.9 | 27.1, 27.2 | 24.2, 18.2 | 15.7, 15.1 |
+| 1, 1+2 | 500 reads | 17.6, 17.4 | 19.8, 19.7 | 8.7, 8.8 | 9.8, 9.3 |
+
+Above idleness that saves about 40% of the agent's time. There is no gain, or a small loss, where requests are too far apart for the desk to stay busy. Latencies varied tenfold between runs of one build, so they say nothing.
+
+**What failed.** The first version gave all the requests that had arrived on a connection the answer to the last. The old code was written so too, but TLS handed it one request at a time.
+After a failover, the news that the replays were over then came ahead of the answer that showed one to be in time, and it got 40001. `TestEveryKindOfPrimaryFailureEndsInANewEpoch` found that. During the replays each request now has its own answer.
+
 ## Rules that turned out to be needed
 
 - **Safe is a running maximum.** When a standby acknowledges and dies, the quorum's position in the view drops.

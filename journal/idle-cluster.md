@@ -38,4 +38,6 @@ The first five were measured only together.
 
 ## Still open
 
+[Serving the frontier from one goroutine](frontier.md#one-goroutine-for-all-proxies) changed nothing here. In a later profile of an idle standby's agent, Go's scheduler had 26%, its monitor 19% and `Status` 10%.
+
 The primary's `Status` reads `pg_stat_replication`, which copies the state of every backend. With 200 databases and several hundred backends that session took 60 to 140 ms a second.

@@ -1,6 +1,7 @@
 # A round of the voters behind every request
 
 **Decision.** With each turn's requests a proxy asks as few standbys' agents as make a majority with the primary whether they have promised a later epoch. The replies wait for the answer.
+[The log takes its place](#the-log-as-a-round) where it can.
 
 ## The problem
 
@@ -52,7 +53,6 @@ Medians of three alternating runs of 3 s, before and after. CPU is in µs for a 
 A round costs the proxy about 30 µs and a standby's agent about 60, mostly to wake a thread. A lone read takes 45 µs longer. The busier the proxy, the more requests share a round. The primary's agent is sent nothing; its column moves with the rate, since its idle work is shared out too.
 
 This is a cost on every transaction for a rare fault, and no sound design without one was found. Where the nearest standby is further from the proxy than the primary is, a short statement takes that round trip. That was not measured.
-An autocommit write proves itself by its commit, and could do without a round unless it fails. That was not built.
 
 ## On a real network
 
@@ -62,7 +62,35 @@ The first timers were constants that suited loopback: a repeat to every standby 
 The timers now follow the measured round trip, and at most two rounds overlap. That read takes under 3.3 questions (`TestDistantStandbysAreNotTakenForSilent`).
 Asking one witness, whose own lease an election would wait out, would cost a third as much with seven nodes. It was not built: it fails if three hosts are paused together, which is a weaker promise.
 
+## The log as a round
+
+At a light load nearly every operation had a round of its own, and a busy proxy sent one each turn.
+
+| Option | Verdict |
+|---|---|
+| The primary's agent asks the voters beside each sample, and its answer is the round | The plan, and argued only. It saves rounds only as far as proxies share samples, and moves a write, a read and a waking for each voter to the host that is shortest of CPU. It also needs a new version of the frames |
+| A read's round leaves with its frontier request, and not with its turn | Chosen. The read waits for that request anyway |
+| **The quorum has some of the log that the primary had not flushed when the read arrived** | Chosen. A standby is sent only what is flushed, and detaches before it promises. So no later epoch had opened. The two positions are in the answers already, of old agents too |
+| A single write's own commit, in the `sync` mode too | Chosen, by the same argument |
+
+Flushed is enough. The first guess was that it takes the inserted position, which an answer passes less often.
+
+Both go without a round by a forecast, and ask for it afterwards if that was wrong, which costs a round trip. Reads do so while the log has vouched for most of the last few dozen. After a write that committed nothing, and so needed a round and a frontier request, the next 32 take their round along.
+A pinned session always does, since an unproven reply decides whether it survives. So does a read under `consistency = "session"`, whose ticket can be older than the read.
+
+Rounds a second by [`account.py`](../experiments/frontier-cost), on PostgreSQL 18 and four shared cores, with only this change:
+
+| Proxies, nodes | Operations a second | Before | After |
+|---|---|---|---|
+| 2, 1+2 | 3,000, 30% of them writes | 759, 791 | 290, 463 |
+| 12, 1+2 | 2,000, 15% writes | 1,602, 1,271 | 1,404, 1,349 |
+| 12, 1+2 | 2,000 reads | 1,559 | 1,568 |
+
+So it gains little until commits are closer together than a proxy's frontier requests. Below that a read has one answer, and nothing to compare it with. A single write's count in `test/cost` went from one round to none.
+Rates at which the log should vouch for nearly all reads did not fit on those cores. `TestTheLogVouchesForReadsOnlyByWhatFollowsThem` has a deposed primary hear late of its last writes, and fails if reaching the position counts as passing it.
+
 ## What is left
 
+- Each statement of a block on the primary has its round, and so does a lone client's read there.
 - Under Patroni the agents have no promises to tell of, and during an upgrade an older agent cannot be asked. The lease is then all there is.
 - The proxy takes the voters from its view. It would ask the wrong ones if they changed while it was paused, and a removed voter was paused along with it, before the agents ended its backends 3 s later.

@@ -18,6 +18,9 @@ Cases: `standby_counts_twice`, D6
 | `pgbench -N`, one client | 1.6 | 2.8 |
 | The same, eight clients | 3.3 | 4.4 |
 
+The request for that once waited for the gap of a large fleet, 3.6 ms with 12 proxies, and often twice. It now waits 1 ms at most. On 1+3 at 1,200 operations a second, a write took 0.5 to 0.8 ms longer than a read before, and 0.1 to 0.3 ms after, in the calm runs; in the crowded ones both varied by more.
+The count stays though there is a gate now: without it, a silenced log would turn a commit that is shown early into one that is acknowledged and lost.
+
 **Turned down.** Doubting only a commit that has taken longer than a reconnection would be nearly free, but rests on a guess at how fast that can be.
 
 **That was not all.** The server had ended the wait, so another transaction on the primary could see that commit, and a subscription's worker confirmed it. To lose it, the primary and that standby must both die before a second standby has it.
