@@ -26,15 +26,13 @@ func (s *Session) awaitsDelegate() bool {
 	if !reads.Considers(pos) {
 		return false
 	}
-	read, st := singleRead{}, (*effects.Statement)(nil)
-	if s.mayDelegate() {
-		read, st = s.singleRead()
-	}
+	read, st := s.readToDelegate()
+	covered := st != nil && reads.Covers(st, s.class.db.Changes())
 	switch {
-	case st == nil || s.class.undelegated.Has(read.query, s.r.now) || s.class.habits.SoonWrites(reads, read.query) && !s.r.cfg.AlwaysDelegates:
+	case st == nil, !covered && reads.Asked():
 		reads.Decided(pos)
 		return false
-	case !reads.Covers(st) || reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)) && !reads.Locks():
+	case !covered, !reads.Asked() && reads.Away(s.r.now) >= blockread.WithinIdleTimeout(blockread.LongestAway, s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout)):
 		s.lockFor(read)
 	case w.out.Unproven():
 		s.awaitProof()
@@ -43,6 +41,18 @@ func (s *Session) awaitsDelegate() bool {
 		s.delegate(read)
 	}
 	return true
+}
+
+// readToDelegate is singleRead, if a replica may answer that and is worth asking.
+func (s *Session) readToDelegate() (read singleRead, st *effects.Statement) {
+	if !s.mayDelegate() {
+		return read, nil
+	}
+	if read, st = s.singleRead(); st == nil || s.meetsChange(read) || s.class.undelegated.Has(read.query, s.r.now) ||
+		s.class.habits.SoonWrites(&s.w.reads, read.query) && !s.r.cfg.AlwaysDelegates {
+		return read, nil
+	}
+	return read, st
 }
 
 // mayDelegate reports whether a replica would show the session what its own backend would, and is worth asking.
@@ -56,7 +66,7 @@ func (s *Session) mayDelegate() bool {
 	case w.journal.Verifying() || w.journal.Dropped() || w.values.Watches() || w.tenure.HasSuspended():
 	case s.mayHaveOwnObjects() || s.doom.Cause() != nil || w.params != nil || s.unknown.Any() || s.class.db.Analyzer().Builtin():
 	default:
-		return s.namesMeanTheSame()
+		return true
 	}
 	return false
 }
@@ -72,7 +82,7 @@ func (s *Session) lockFor(read singleRead) {
 		return
 	}
 	w.reads.Lock(&q.Statements[0], s.class.db.Changes())
-	w.reads.Sent(s.r.now)
+	w.reads.Ask(s.r.now)
 	w.parsedQuery()
 	s.backend.statements.LoseUnnamed()
 	s.send(s.r.scratch.Keep(blockread.AppendLock(s.r.scratch.Empty(), &q.Statements[0])), exchange.Support).readAs(exchange.TablesLocked)
@@ -106,10 +116,10 @@ func (s *Session) noteInBlock(stmts []effects.Statement) {
 	}
 }
 
-// namesMeanTheSame reports whether the catalog is as it was at the block's first read, and no change is on its way.
-func (s *Session) namesMeanTheSame() bool {
-	db := s.class.db
-	return s.w.reads.SameCatalog(db.Changes()) && db.Changing().Empty() && db.Coming().Empty()
+// meetsChange reports whether a change that may bear on a read has been announced. It could commit between the lock and the read.
+func (s *Session) meetsChange(read singleRead) bool {
+	db, uses := s.class.db, (*seeker)(s).footprint(read.query, read.text())
+	return uses.Meets(db.Changing()) || uses.Meets(db.Coming())
 }
 
 // singleRead is a request that runs one statement to its end.

@@ -72,7 +72,7 @@ func (s *Session) commit(st *effects.Statement) bool {
 		s.sendClose('P', c.Name(), exchange.Closing)
 	}
 	commits := (st == nil || st.Kind == effects.Commit) && w.Status() != wire.Failed
-	marked := commits && !w.commit.ByItself() && (w.HasBlock() || w.flags&commit.Markable != 0)
+	marked := commits && !w.commit.ByItself() && (w.HasBlock() && !w.reads.OnlyLocked() || w.flags&commit.Markable != 0)
 	if w.Status() != wire.Failed {
 		if w.putBack.Owes() {
 			w.putBack.PutBack(s.carrying())

@@ -109,7 +109,7 @@ func (r *Relay) tendDelegates() {
 func (d *delegate) answer() bool {
 	s, w, read := d.owner, d.owner.w, d.read
 	reply := d.Take(&w.reads)
-	if reply == nil || !s.namesMeanTheSame() {
+	if reply == nil || !w.reads.Covers(&read.query.Statements[0], s.class.db.Changes()) || s.meetsChange(read) {
 		return false
 	}
 	s.seen.SawThrough(&d.session.seen)

@@ -77,6 +77,7 @@ func (s *Session) enter(q *effects.Query, stmts []effects.Statement, bind []byte
 	if !short && (!s.take(s.checkSettingsLimit(stmts, bind)) || !s.take(s.checkExposure(stmts, bind))) {
 		return false
 	}
+	w.reads.Entered()
 	if w.vouch.Ask(&r.rounds, &s.backend.withheld, s.vouching()); !w.journal.Verifying() {
 		w.clock.EndWait()
 	}

@@ -16,5 +16,5 @@ var placementFates = []fated{
 	{safelyLost, "Singly: left; Place: since", "they choose among ways that are all right"},
 	{safelyLost, "Respite: owed; Displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
 	{safelyLost, "Read: fresh hopeful node replayed probe quorumAt unprovable; routing: schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound arrival", "they hold output back, and a successor sends it only with a verdict"},
-	{safelyLost, "Block: locked over changes opener count ranAt decided locking detached; attempt: delegate", "they steer a run that is over"},
+	{safelyLost, "Block: locked over changes opener count ranAt decided locking asked detached ran; attempt: delegate", "they steer a run that is over"},
 }

@@ -70,7 +70,7 @@ func mayTimeOut(s *Session) bool {
 func (b *Backend) needsNothingMore(s *Session, from int) bool {
 	w := s.w
 	if b.cancels > 0 || b.paused || !b.reuse.Shared() ||
-		w.commit.Token == 0 || w.flight.Pending() == 0 || from+w.flight.Pending() != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.w.judgement.MayLead(s.class.db.Copy, &s.backend.checks) {
+		w.commit.Token == 0 && (w.closedBy == nil || !w.reads.OnlyLocked()) || w.flight.Pending() == 0 || from+w.flight.Pending() != b.queue.Len() || w.erred || w.flags&effects.Deferred != 0 || !s.leavesNothing() || !s.w.judgement.MayLead(s.class.db.Copy, &s.backend.checks) {
 		return false
 	}
 	for i := from; i < b.queue.Len(); i++ {

@@ -287,7 +287,7 @@ func (s *Session) overAnyway() bool {
 		s.loseSequences()
 		w.out.Outlived() // it was held for those values, if at all
 		s.conclude()
-	case w.closedBy != nil && w.onlyReadItsSnapshot():
+	case w.closedBy != nil && (w.onlyReadItsSnapshot() || w.reads.OnlyLocked()):
 		s.conclude()
 	case w.Status() == wire.Failed && !w.frozen.Owed() && !w.delta.HasSavepoint():
 		s.loseSequences()

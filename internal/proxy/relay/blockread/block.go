@@ -24,13 +24,15 @@ const (
 type Block struct {
 	locked  []string // the tables, as in effects.Statement
 	over    bool     // it has done more
-	changes uint64   // of the catalog, at its first read
-	opener  uint64   // the shape of that
+	changes uint64   // of the catalog, when those were locked
+	opener  uint64   // the shape of its first read
 	count   int      // of its reads
 
-	ranAt             time.Duration // when its own backend was last sent anything
-	decided           int           // the place in the input of the last request that was left to that, plus one
-	locking, detached bool
+	ranAt          time.Duration // when its own backend was last sent anything
+	decided        int           // the place in the input of the last request that was left to that, plus one
+	locking, asked bool          // for the request at the cursor
+	detached       bool
+	ran            bool // its backend has been given more than locks
 }
 
 // Note follows statements that are being sent to the block's backend, or answered by a replica. q is nil if it is not known.
@@ -52,7 +54,7 @@ func (reads *Block) Stop() { reads.over = true }
 
 // Lock follows a statement whose tables the block's backend is locking.
 func (reads *Block) Lock(st *effects.Statement, changes uint64) {
-	if reads.locked == nil {
+	if reads.locked == nil || changes != reads.changes { // the names may now mean other tables
 		reads.locked, reads.changes = slices.Clip(st.Tables), changes
 		return
 	}
@@ -66,8 +68,18 @@ func (reads *Block) Lock(st *effects.Statement, changes uint64) {
 // Locking comes before the block's backend is asked for the locks of the request at the cursor.
 func (reads *Block) Locking() { reads.locking, reads.detached = true, true }
 
+// Asked reports whether it has been, and Ask says so. A request asks once.
+func (reads *Block) Asked() bool           { return reads.asked }
+func (reads *Block) Ask(now time.Duration) { reads.asked, reads.ranAt = true, now }
+
 // Locks reports whether that request has yet to be left to the block's backend or to a replica.
 func (reads *Block) Locks() bool { return reads.locking && !reads.over }
+
+// Entered follows anything for which the block has been admitted to its backend.
+func (reads *Block) Entered() { reads.ran = reads.ran || !reads.Locks() }
+
+// OnlyLocked reports whether that has begun it and locked tables, and done nothing else. Then it has nothing to commit.
+func (reads *Block) OnlyLocked() bool { return reads.detached && !reads.ran }
 
 // Detached reports whether the block's backend has ever been asked only for locks.
 func (reads *Block) Detached() bool { return reads.detached }
@@ -79,15 +91,10 @@ func (reads *Block) Sent(now time.Duration) { reads.ranAt = now }
 func (reads *Block) Considers(pos int) bool { return !reads.over && reads.decided != pos+1 }
 
 // Decided says that it runs on the block's backend, or has gone to a replica.
-func (reads *Block) Decided(pos int) { reads.decided, reads.locking = pos+1, false }
+func (reads *Block) Decided(pos int) { reads.decided, reads.locking, reads.asked = pos+1, false, false }
 
 // Away returns for how long that has been sent nothing.
 func (reads *Block) Away(now time.Duration) time.Duration { return now - reads.ranAt }
-
-// SameCatalog takes the count of its changes, and reports whether there has been none since the block's first read.
-func (reads *Block) SameCatalog(changes uint64) bool {
-	return reads.locked == nil || changes == reads.changes
-}
 
 // Detachable returns the one statement of a query, if it needs only a snapshot and the locks on its tables.
 func Detachable(q *effects.Query) *effects.Statement {
@@ -97,9 +104,9 @@ func Detachable(q *effects.Query) *effects.Statement {
 	return &q.Statements[0]
 }
 
-// Covers reports whether the block has all the locks that such a statement would take.
-func (reads *Block) Covers(st *effects.Statement) bool {
-	return !slices.ContainsFunc(st.Tables, func(table string) bool { return !slices.Contains(reads.locked, table) })
+// Covers reports whether the block has all the locks that such a statement would take. changes counts those of the catalog.
+func (reads *Block) Covers(st *effects.Statement, changes uint64) bool {
+	return changes == reads.changes && !slices.ContainsFunc(st.Tables, func(table string) bool { return !slices.Contains(reads.locked, table) })
 }
 
 // WithinIdleTimeout cuts a time for which the server takes the session to be idle, though it is not. limit is its timeout for that, or zero.

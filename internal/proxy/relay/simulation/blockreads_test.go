@@ -63,7 +63,7 @@ func (w *world) readingBlock() (requests [][]shape) {
 }
 
 func TestPromisesHoldWhenReplicasAnswerReadsInBlocks(t *testing.T) {
-	wanted := []string{"in blocks on replicas", "rescued", "told 57014", "a shown commit was lost"}
+	wanted := []string{"in blocks on replicas", "rescued", "told 57014", "a shown commit was lost", "taken over"}
 	seeded.Each(t, max(48, *seeded.Schedules), wanted, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
 		w := newWorld(t, seed, seen)
 		w.blockReads, w.sessionConsistency, w.share = true, seed%4 == 1, max(w.share, w.pick(2, 8, 16))
@@ -71,6 +71,7 @@ func TestPromisesHoldWhenReplicasAnswerReadsInBlocks(t *testing.T) {
 		for _, n := range w.nodes {
 			n.delay = w.pick(1, 2, n.delay)
 		}
+		w.workersDie = seed%8 == 3
 		w.start(w.pick(1, 1, 2), max(6, w.share/2))
 		for range 1500 {
 			if w.oneIn(2 * w.roughness) {
@@ -82,9 +83,33 @@ func TestPromisesHoldWhenReplicasAnswerReadsInBlocks(t *testing.T) {
 				}
 			}
 			w.recover(true)
-			w.turn(true)
+			if w.turn(true); w.workersDie && w.oneIn(300) {
+				w.proxies[w.IntN(len(w.proxies))].replaceWorker()
+			}
 		}
 		return w.finish()
+	})
+}
+
+// Its replay would read other rows, and it has nothing to commit.
+func TestABlockThatOnlyLockedCommitsThoughItsPrimaryDies(t *testing.T) {
+	const kept = "its commit needed no replay"
+	seeded.Each(t, 24, []string{kept}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+		w := newWorld(t, seed, seen)
+		w.blockReads = true
+		return stage(w, seed, func(w *world, a, _ *client, step int) {
+			a.do(readRow, begin, readRow)
+			for _, s := range w.servers {
+				s.paused = s.paused || s.locksTable
+			}
+			a.ask([]shape{commit})
+			w.pass(1 + step)
+			w.outage(0)
+			w.passUntil(func() bool { return a.gone || len(a.asked) == 0 })
+			if c := a.proxy.relay.Snapshot().Counters; c.BlockReads == 1 && c.BackendsLost > 0 && c.Replays == 0 {
+				w.note(kept)
+			}
+		})
 	})
 }
 
