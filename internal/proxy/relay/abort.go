@@ -47,6 +47,7 @@ func (s *Session) reset() {
 	s.cursors.Rewind()
 	samevalues.Rewind(&w.values, &w.journal)
 	w.journal.Rewind()
+	s.saveTold() // the client may have heard of some in this very turn
 	s.statements.Undo(0)
 }
 

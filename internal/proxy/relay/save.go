@@ -94,6 +94,13 @@ func (s *Session) saveStatements() {
 	}
 }
 
+// saveTold keeps the changes to the statements that the client knows of, within a transaction.
+func (s *Session) saveTold() {
+	if s.kept != nil {
+		s.kept.SaveTold(s.told, &s.statements, s.w.out.Told, s.r.cfg.MaxMemory)
+	}
+}
+
 // keepAgain gives an idle session another slot, if there was no room for what it did in the last.
 func (s *Session) keepAgain() {
 	if r := s.r; s.kept != nil && !s.kept.Holds() && r.now >= r.keeping.retryAt {
@@ -128,7 +135,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 		s.saveValues()
 		s.noteProgress(&p)
 	default:
-		k.SaveTold(s.told, &s.statements, w.out.Told, s.r.cfg.MaxMemory)
+		s.saveTold()
 		s.noteProgress(&p)
 	}
 	var in []byte

@@ -63,6 +63,15 @@ var deathScenes = map[string]func(w *world, a, b *client, step int){
 		w.pass(1 + step)
 		a.proxy.replaceWorker()
 	},
+	"a block moves in the turn in which its client hears of a Parse": func(w *world, a, _ *client, step int) {
+		a.do(beginSnapshot)
+		a.ask([]shape{resetAll})
+		a.ask([]shape{setByCall})
+		w.passUntil(func() bool { return a.gone || len(a.asked) < 2 })
+		w.pass(step % 2)
+		a.proxy.replaceWorker()
+		a.do(rollback, resetAll, resetAll)
+	},
 	"a request waits behind a replay": func(w *world, a, _ *client, step int) {
 		a.do(begin, insertRow)
 		w.outage(2 * hold)
