@@ -54,8 +54,11 @@ func (s *Session) claimLocks(b *Backend) bool {
 	if len(loss.Locks) == 0 {
 		return true
 	}
-	c := r.newClaim(s, b)
-	if c.Claim = s.locks.Reclaim(c, loss, &b.life, b.id.Epoch, r.now+r.holdLimit()); !c.Proven() {
+	c, limit := r.newClaim(s, b), r.holdLimit()
+	if w != nil && w.wait == flow.ForNews { // its request has been waiting for a sign of life, and has no other limit
+		limit = s.timing().Left()
+	}
+	if c.Claim = s.locks.Reclaim(c, loss, &b.life, b.id.Epoch, r.now+limit); !c.Proven() {
 		c.ask(b.life.Doubt(b.id, r.frontier.ExposedAt, control.Claim{Locks: loss.Locks}))
 	}
 	r.log.Debug("claiming advisory locks", "pid", s.key.PID, "locks", len(loss.Locks))

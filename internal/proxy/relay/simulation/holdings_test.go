@@ -203,6 +203,14 @@ var holdingScenes = map[string]func(w *world, a, b *client, step int){
 		w.outage(0)
 		a.do(commit, freeContested)
 	},
+	"a holder's BEGIN waits for a silent primary": func(w *world, a, _ *client, step int) {
+		a.do(tryContested)
+		w.outage(3 * hold / 2)
+		w.pass(step)
+		a.ask([]shape{begin})
+		w.tick = 20 * time.Millisecond
+		w.passUntil(func() bool { return a.gone || len(a.asked) == 0 })
+	},
 	"a primary in between never opens its epoch": func(w *world, a, _ *client, _ int) {
 		a.do(tryContested)
 		w.outage(0)
