@@ -59,10 +59,16 @@ type rig struct {
 	began   time.Time // before the proxy did
 }
 
-func TestWhatATransactionCosts(t *testing.T) {
+func TestWhatATransactionCosts(t *testing.T) { holdToCosts(t, kinds, false) }
+
+// These are as under load, when replicas answer the reads in blocks.
+func TestWhatABlockCostsInACrowd(t *testing.T) { holdToCosts(t, crowdedKinds, true) }
+
+func holdToCosts(t *testing.T, kinds []kind, blockReads bool) {
 	r := rig{began: time.Now()}
 	r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{PGBin: testkit.PGBin(t, 18), Proxies: 1, Backends: backends, Configure: func(member string, f *config.File) {
 		testkit.Patient(member, f)
+		f.Proxy.BlockReads = blockReads
 		f.Agent.Settings = map[string]any{
 			"shared_preload_libraries": "pg_stat_statements", "pg_stat_statements.track": "all", "pg_stat_statements.track_planning": "on", "autovacuum": "off",
 		}
@@ -86,6 +92,9 @@ func TestWhatATransactionCosts(t *testing.T) {
 			fmt.Fprintf(&table, "%q: %s,\n", k.name, &got)
 			for _, text := range ran {
 				t.Logf("%.150s", strings.Join(strings.Fields(strings.ReplaceAll(text, "pg_catalog.", "")), " "))
+			}
+			if blockReads && !slices.Contains(ran, probe.Position) {
+				t.Error("no replica has answered its reads")
 			}
 			if !slices.EqualFunc(got.columns(), limit.columns(), func(got, limit *int) bool { return *got <= *limit }) {
 				t.Errorf("it costs %s, want at most %s", &got, &limit)

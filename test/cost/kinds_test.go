@@ -34,6 +34,9 @@ var most = map[string]counts{
 	"read beside a migration":       {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"write beside a migration":      {added: 2, packets: 2},
 	"write in the tenth database":   {added: 2, packets: 2},
+
+	"crowded reads of two tables": {added: 5, parses: 2, packets: 7, frontiers: 2, rounds: 2},
+	"crowded reads of one table":  {added: 5, parses: 1, packets: 6, frontiers: 2, rounds: 2},
 }
 
 const schema = `
@@ -90,6 +93,11 @@ type kind struct {
 }
 
 const migration = "alter table neighbour.invoices add column due date"
+
+var crowdedKinds = []kind{
+	{name: "crowded reads of two tables", statements: []string{"begin", "select balance from accounts where id = $1", "select mood from tickets where id = $1", "commit"}},
+	{name: "crowded reads of one table", statements: []string{"begin", "select balance from accounts where id = $1", "select id from accounts where id = $1", "rollback"}},
+}
 
 var kinds = []kind{
 	{name: "lib/pq's read", requests: []string{"Parse - SQL | Describe S - | Sync", "Call - KEY | Sync"}, statements: []string{"select balance from accounts where id = $1"}},
