@@ -65,3 +65,25 @@ A far proxy's fresh read needs the frontier from the primary anyway, so a local 
 
 Heartbeats to far nodes carry the primary's position and its time, and the node reports the latest that it has flushed. Both times are the primary's, so clocks need not agree.
 PostgreSQL's `flush_lag` was no use: it vanishes with the connection, which is when it matters.
+
+## How it was checked
+
+The simulation has the link, both stores, moves and takeovers. It ran 2,500 schedules of each of three kinds: two regions, moves, and takeovers. It has one store for a move, so the hand-over between two etcds is tested only with real ones.
+One takeover schedule failed, and the check was at fault. It asked for the region's longest log, whose tail an unfinished move had rightly dropped. It now asks for every acknowledged commit that had arrived.
+The random schedules missed the removal of four of five guards that were tried, so each of those has a scenario of its own.
+
+One run by hand each, on one host, covered these: a region added to a running cluster, a region that comes back empty before and after a takeover, a failover slot, an unlogged table and `ALTER SYSTEM` through a move, and an archive through a takeover.
+
+## What is left
+
+| | What is known |
+|---|---|
+| A move keeps the old home's clients waiting up to 3.2 s, and the aim is 2 s | See above. The pool would have to open backends on all the new voters ahead of time, several at once |
+| A rewind or a copy across the link takes up to 50 s even for a tiny database | `matchFiles` spends a round trip on each file, on four connections. The queries should be pipelined. All far nodes do it at once, so the region has no copy meanwhile. One should go first, and be the others' source |
+| Nobody else has checked a record of clients | `experiments/regions` checks only lost and doubled writes, fresh reads and one setting, with 16 sessions. The drill has no regions |
+| Far standbys serve no reads | It needs each proxy's region, and a frontier that lists only that region's replicas |
+| The write that moves the home could be forgotten | By reading: it takes an old disk on one of the old home's etcd members, a second that was away, a third whose agent never learnt of the write, and a cut link. The old voters would then elect beside the new ones. The new home should serve only once a majority of the old voters' agents have the record |
+| A session can outlive a takeover | By reading: if its proxy's worker dies, and the first view of the next is the new home's. A checkpoint does not name its cluster |
+| Two takeovers during one cut, one in each region | Possible only if the cut fell within a move's last write, when each region takes the other for the home. Nothing but the manual prevents it |
+| A far proxy's clients can get 53300 after a cut of a few seconds | Seen in four of the six moves that were cut so. Not looked into |
+| Not tried | Your own etcd, PostgreSQL 15, a restore from the archive after a takeover, subscriptions, the status page in a browser, and a round trip above 80 ms. The chart has no regions |
