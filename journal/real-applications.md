@@ -1,6 +1,6 @@
 # Measuring with real programs
 
-**Decision.** `scripts/applications` runs thirteen programs behind a recorder on the wire, and counts without asking the proxy. [The manual](../docs/performance.md#real-programs) has the method and the figures.
+**Decision.** `scripts/applications` runs fifteen programs behind a recorder on the wire, and counts without asking the proxy. [The manual](../docs/performance.md#real-programs) has the method and the figures.
 
 ## The problem
 
@@ -101,3 +101,37 @@ With 32 idle cores and `--faults 10`, two builds took turns, three runs each, on
 All four that were not rescued were Gitea's, and got 40001. No audited write was wrong.
 
 In the same way, with `--faults 6`, 3, 0 and 1 transactions got 40001 on e453cbd, and 4, 1 and 0 on be8a3b6. Each replay's results had differed. The longest waits were 1.5, 1.4 and 1.7 s against 2.5, 1.7 and 1.7 s.
+
+## A job queue and an API server
+
+With pg-boss and PostGraphile added, 12 crashes rescued every writer of the other programs, 82 of pg-boss's 108 and 20 of PostGraphile's 56. PostGraphile's ids and times are [within a row's text](generated-values.md).
+pg-boss enqueues by `INSERT ... SELECT` from a row of given values, joined to its queue. That met three bars at once: `now()` in a subquery of `FROM` counted as choosing rows, `DO NOTHING` of a query as skipping several, and the subquery's UUID was not kept.
+With those lifted, 30 crashes rescued all 217 and all 151.
+
+The drill's `orm` mix, at 300 requests a second through 20 crashes, got five 40001s: four `replies_differ` and one `rows_changed`. Its trigger stores `clock_timestamp()`, which some updates return, so those cannot be rescued. The errors were not traced to their statements.
+
+## The first table
+
+72a1acf ran through 35 crashes, and 68e2745 through 29.
+
+| Program | Rescued, 72a1acf | Rescued, 68e2745 | Apart | Forecast | Failed requests | Longest wait, s |
+|---|---|---|---|---|---|---|
+| Redmine | 48 of 100 | 100 of 100 | 0 | 95.2% | 0 of 416 | 3.9 |
+| Gitea | 29 of 126 | 112 of 112 | 0 | 96.4% | 0 of 364 | 4.1 |
+| Miniflux | 82 of 119 | 104 of 104 | 0 | 97.2% | 0 of 720 | 2.3 |
+| Django's admin | 21 of 129 | 109 of 109 | 0 | 0.0% | 2 of 1,019 | 3.7 |
+| MediaWiki | 28 of 200 | 125 of 125 | 3 | 97.9% | 1 of 281 | 4.0 |
+| River | 27 of 221 | 166 of 166 | 0 | 100.0% | 0 of 1,101 | 3.9 |
+| Rails | 60 of 159 | 148 of 148 | 0 | 97.1% | 0 of 991 | 2.9 |
+| Django | 62 of 180 | 151 of 151 | 0 | 100.0% | 0 of 1,042 | 3.8 |
+| SQLAlchemy | 87 of 170 | 140 of 140 | 1 | 100.0% | 2 of 1,023 | 3.3 |
+| Sequelize | 71 of 178 | 139 of 139 | 0 | 93.3% | 0 of 1,031 | 4.1 |
+| GORM | 68 of 177 | 164 of 164 | 1 | 100.0% | 1 of 1,074 | 2.7 |
+| PDO | 32 of 149 | 133 of 137 | 0 | 100.0% | 4 of 1,067 | 3.7 |
+| JDBC | 20 of 188 | 157 of 157 | 0 | 100.0% | 0 of 1,114 | 3.4 |
+
+PDO's four failures had the [cause](../docs/monitoring.md#causes) `locks_lost`. Of transactions that had not written, two of Django's admin ended their sessions by holding a cursor, and one of SQLAlchemy's got `replies_differ`.
+None of 26,458 checks found a write that was lost or doubled, or an id, UUID or time other than its client saw.
+
+On 7a389b3, with the defaults and `--programs mediawiki,django_admin` on 3 cores, 34 crashes rescued 100 of MediaWiki's 100 and 146 of Django's admin's 146. Both forecasts were 100%.
+None of 1,689 requests failed, no session ended, and the longest wait was 0.5 s.
