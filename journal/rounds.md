@@ -89,6 +89,12 @@ Rounds a second by [`account.py`](../experiments/frontier-cost), on PostgreSQL 1
 So it gains little until commits are closer together than a proxy's frontier requests. Below that a read has one answer, and nothing to compare it with. A single write's count in `test/cost` went from one round to none.
 Rates at which the log should vouch for nearly all reads did not fit on those cores. `TestTheLogVouchesForReadsOnlyByWhatFollowsThem` has a deposed primary hear late of its last writes, and fails if reaching the position counts as passing it.
 
+## One client
+
+A lone client's prepared read took 54 to 66 µs directly, 166 to 212 through PgBouncer, and 262 to 450 through a proxy, in three alternating runs on four cores of a crowded machine. So it adds 1.7 to 2.7 times what PgBouncer does, and **the aim of 1.2 is missed**.
+The primary serves such reads, and each has a round, which probably takes longer than the query.
+Answering rounds from [a desk](frontier.md#one-goroutine-for-all-proxies), [as a patch](../experiments/frontier-cost/rounds-at-a-desk.patch), gained nothing: medians of 12 alternating runs were 365 µs without it and 395 with it, and the standbys' agents used the same. They set no timers, so Go woke only one thread already.
+
 ## What is left
 
 - Each statement of a block on the primary has its round, and so does a lone client's read there.
