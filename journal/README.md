@@ -33,6 +33,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Forecasting what a failover would fail](forecast.md)
 - [Measuring with real programs](real-applications.md)
 - [Telling beforehand whether Holdfast fits](assessment.md)
+- [One view of the fleet](one-view.md)
 - [A new primary must not issue a value that a client has seen](sequence-seal.md)
 - [Giving a verdict on a commit in doubt](commit-verdicts.md)
 - [A client can cut short the wait for the standbys](cut-waits.md)

@@ -99,3 +99,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is still paused."
+
+      - alert: HoldfastCertificateExpires
+        expr: holdfast_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} expires within two weeks."
+
+      - alert: HoldfastArchiveBehind
+        expr: max(holdfast_archive_wait_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: A file has waited ten minutes to be archived.
+
+      - alert: HoldfastSlotKeepsLog
+        expr: max by (slot) (holdfast_slot_retained_bytes) > 10e9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slot {{ $labels.slot }} keeps over 10 GB of log."

@@ -22,6 +22,12 @@ func (w world) Signal(signals []control.Signal, done func(error)) {
 
 // answer puts another proxy's question, or this one's, to the relay.
 func (p *Proxy) answer(q control.Question) (a control.Answer) {
+	if q.Order != nil {
+		if a.Obeyed = new(control.Obeyed); p.front.Err() == nil { // after an upgrade, the new process passes orders on
+			*a.Obeyed = p.admin.Obey(p.front, *q.Order)
+		}
+		return a
+	}
 	done := make(chan control.Answer, 1)
 	p.loop.Post(func() {
 		p.relay.Answer(q, p.started, func(a control.Answer) {

@@ -30,6 +30,7 @@ func (o operator) Inspect(ctx context.Context, f func(*relay.Relay)) error {
 	}
 }
 
-func (o operator) Reload() error         { return config.Reload(o.p.path, o.p.log, o.p.reload) }
-func (o operator) Shutdown(patient bool) { o.p.shutDown(patient) }
-func (o operator) Draining() bool        { return o.p.draining.Load() }
+func (o operator) Reload() error          { return config.Reload(o.p.path, o.p.log, o.p.reload) }
+func (o operator) Shutdown(patient bool)  { o.p.shutDown(patient) }
+func (o operator) Draining() bool         { return o.p.draining.Load() }
+func (o operator) Files() config.Contents { return o.p.current.Load().contents }

@@ -107,7 +107,11 @@ func refused(t *testing.T, dsn, code string) {
 
 // get fetches a path from the first proxy.
 func get(c *testkit.Cluster, path string) (status int, body string, err error) {
-	response, err := http.Get(c.Info().Proxies[0].HTTP + path)
+	return fetch(c.Info().Proxies[0].HTTP + path)
+}
+
+func fetch(page string) (status int, body string, err error) {
+	response, err := http.Get(page)
 	if err != nil {
 		return 0, "", err
 	}

@@ -177,7 +177,8 @@ func (s *Server) runAloneIn(ctx context.Context, database string, moreArgs, stat
 	if err != nil {
 		return nil, err
 	}
-	cmd := s.Tools.Command(ctx, "postgres", slices.Concat([]string{"--single"}, args, moreArgs, []string{"--", database})...)
+	// That module would keep the statements' texts, some of which have passwords, for every monitoring role.
+	cmd := s.Tools.Command(ctx, "postgres", slices.Concat([]string{"--single", "-c", "pg_stat_statements.track=none"}, args, moreArgs, []string{"--", database})...)
 	cmd.Stdin = strings.NewReader(strings.Join(statements, "\n") + "\n")
 	return engine.Output(cmd)
 }

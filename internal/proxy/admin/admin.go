@@ -34,6 +34,11 @@ type Proxy interface {
 	Inspect(ctx context.Context, f func(*relay.Relay)) error
 	// OrderOld passes an order to the processes that upgrades have left with sessions, if there are any.
 	OrderOld(ctx context.Context, o oversight.Order) (oversight.Outcome, error)
+	// OrderAll takes one to the whole fleet.
+	OrderAll(ctx context.Context, o control.Order) ([]control.Obeyed, error)
+	Retention(ctx context.Context) (control.Retention, error)
+	// Files returns those that the configuration names, as they are in force.
+	Files() config.Contents
 	Status(ctx context.Context) (control.Status, error)
 	Role(ctx context.Context, user, database string) (control.Role, error)
 	// Reload reads the configuration file again.

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -42,8 +41,10 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 		console.View("SHOW HELP", "This list", func(context.Context) ([]helpRow, error) {
 			return mapped(all, func(c console.Command) helpRow { return helpRow{strings.TrimSpace(c.Name + " " + c.Argument), c.Help} }), nil
 		}),
-		action("PAUSE", "[database]", "Hold new transactions, and wait for those that are running", a.pause),
-		action("RESUME", "[database]", "Undo PAUSE", a.resume),
+		action("PAUSE ALL PROXIES", "[database]", "PAUSE on every proxy of the cluster", everywhere(a.pauseAll)),
+		action("PAUSE", "[database]", "Hold new transactions, and wait for those that are running", a.onPort(a.pause, a.pauseAll)),
+		action("RESUME ALL PROXIES", "[database]", "RESUME on every proxy of the cluster", everywhere(a.resumeAll)),
+		action("RESUME", "[database]", "Undo PAUSE", a.onPort(a.resume, a.resumeAll)),
 		action("KILL", "database", "End the database's sessions", a.kill),
 		action("RESET UNREPLAYABLE", "[database]", "Count anew for SHOW UNREPLAYABLE", a.resetForecast),
 		action("RELOAD", "", "Read the configuration, the rules and the certificates again", func(context.Context, string) error {
@@ -93,24 +94,15 @@ func (a *Admin) pause(ctx context.Context, database string) error {
 		return err
 	}
 	for deadline := time.Now().Add(pauseLimit); ; time.Sleep(pausePoll) {
-		old, err := a.proxy.OrderOld(ctx, oversight.Order{Database: database})
-		if err != nil {
-			return err
-		}
-		busy := old.Busy
-		paused, err := inspect(ctx, a.proxy, func(r *relay.Relay) bool {
-			busy += r.Busy(database)
-			return r.Paused(database)
-		})
-		switch {
+		switch now, err := a.pauseStands(ctx, database); {
 		case err != nil:
 			return err
-		case !paused:
+		case !now.Paused:
 			return errors.New("another console resumed before the running transactions had ended")
-		case busy == 0:
+		case now.Busy == 0:
 			return nil
 		case time.Now().After(deadline):
-			return fmt.Errorf("%d transactions are still running after %v; the pause stays until RESUME", busy, pauseLimit)
+			return stillRunning(now.Busy)
 		}
 	}
 }

@@ -24,6 +24,12 @@ func metricNames() map[string]bool {
 	for _, m := range clusterMetrics {
 		names[metricPrefix+m.name] = true
 	}
+	for _, m := range retentionMetrics {
+		names[metricPrefix+m.name] = true
+	}
+	for _, m := range fileMetrics {
+		names[metricPrefix+m.name] = true
+	}
 	return names
 }
 

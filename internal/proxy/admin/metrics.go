@@ -58,6 +58,14 @@ func perPool(name, help string, read func(poolRow) float64) metric[snapshot] {
 	}}
 }
 
+func perAccount(name, help string, read func(oversight.Usage) float64) metric[snapshot] {
+	return metric[snapshot]{name, "database user", help, func(s *snapshot, e emit) {
+		for of, u := range s.Counters.Accounts.All {
+			e(read(u), of.Database, of.User)
+		}
+	}}
+}
+
 var proxyMetrics = []metric[snapshot]{
 	single("serving", "1 while the proxy has a primary with a live lease.", func(s *snapshot) float64 { return flag(s.Serving) }),
 	single("draining", "1 once the proxy is shutting down.", func(s *snapshot) float64 { return flag(s.Closing) }),
@@ -81,6 +89,8 @@ var proxyMetrics = []metric[snapshot]{
 
 	single("logins_total", "Sessions started.", func(s *snapshot) uint64 { return s.Counters.Logins }),
 	single("requests_total", "Requests answered, each up to its ReadyForQuery.", func(s *snapshot) uint64 { return s.Counters.Requests }),
+	perAccount("user_requests_total", "Requests answered, by database and user.", func(u oversight.Usage) float64 { return float64(u.Requests) }),
+	perAccount("user_request_seconds_total", "The time that they took, waits included.", func(u oversight.Usage) float64 { return u.Took.Seconds() }),
 	single("transactions_total", "Transactions ended, reads included.", func(s *snapshot) uint64 { return s.Counters.Transactions }),
 	{"reads_total", "served_by", "Transactions proven to be reads.", func(s *snapshot, e emit) {
 		e(float64(s.Counters.PrimaryReads), "primary")
@@ -226,6 +236,13 @@ func (a collector) Collect(out chan<- prometheus.Metric) {
 	out <- latency(&s.Counters.Latency)
 	if status, known := a.cluster.get(); known {
 		send(out, clusterMetrics, &status)
+	}
+	send(out, fileMetrics, new(a.proxy.Files()))
+	if !s.Serving {
+		return
+	}
+	if retention, err := a.proxy.Retention(ctx); err == nil {
+		send(out, retentionMetrics, &retention)
 	}
 }
 

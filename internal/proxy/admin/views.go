@@ -125,6 +125,7 @@ func (a *Admin) views() []console.Command {
 		}),
 		console.View("SHOW SERVERS", "Server connections", ofProxy(a, servers)),
 		console.View("SHOW STATS", "Totals since this proxy started", ofProxy(a, stats)),
+		console.View("SHOW REQUESTS", "Requests since this proxy started, by database and user", ofProxy(a, requests)),
 		console.View("SHOW UNREPLAYABLE", "Statements that a failover could not carry over, and why", a.unreplayable),
 		console.View("SHOW CLUSTER", "The database nodes", ofCluster(a, nodes)),
 		console.View("SHOW PROXIES", "The fleet, and each proxy's share of the connection budget",
@@ -235,4 +236,21 @@ func nodes(s *control.Status) []nodeRow {
 	return mapped(s.Nodes, func(n control.NodeStatus) nodeRow {
 		return nodeRow{n.Name, n.Role, n.SQLAddr, n.Streaming, n.Readable, n.Position.String(), n.LagBytes, n.Detail, n.Obstacle, n.Zone}
 	})
+}
+
+type requestsRow struct {
+	Database string        `json:"database"`
+	User     string        `json:"user"`
+	Requests uint64        `json:"requests"`
+	Took     time.Duration `json:"total_time"`
+}
+
+func requests(s *oversight.Snapshot) (rows []requestsRow) {
+	for of, u := range s.Counters.Accounts.All {
+		rows = append(rows, requestsRow{of.Database, of.User, u.Requests, u.Took})
+	}
+	slices.SortFunc(rows, func(a, b requestsRow) int {
+		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.User, b.User))
+	})
+	return rows
 }

@@ -11,6 +11,7 @@ import (
 	"holdfast/internal/proxy/relay/custom"
 	"holdfast/internal/proxy/relay/lifecycle"
 	"holdfast/internal/proxy/relay/login"
+	"holdfast/internal/proxy/relay/oversight"
 	"holdfast/internal/proxy/relay/prepared"
 	"holdfast/internal/proxy/relay/proof"
 	"holdfast/internal/proxy/relay/reuse"
@@ -33,6 +34,7 @@ type class struct {
 	Identity
 	*pool.Class
 	db         *database
+	usage      *oversight.Usage
 	sessions   int
 	emptyAt    time.Duration // when its last session left
 	dials      lifecycle.Dials
@@ -76,7 +78,7 @@ func (r *Relay) newClass(who Identity) *class {
 	}
 	db.classes++
 	who.Joined()
-	c := &class{Identity: who, db: db}
+	c := &class{Identity: who, db: db, usage: r.counters.Accounts.Of(who.Database, who.User)}
 	c.logins = login.NewClass(c.User, &c.Outset)
 	c.Class, r.classes[who.Key()] = r.sched.NewClass(c), c
 	r.assignQuota(c)

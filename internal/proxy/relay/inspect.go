@@ -95,6 +95,9 @@ func (s *Session) countOver() {
 	if w.executed {
 		r.forecast.CountAll(s.class.Database, 1+uint64(w.train.Joined()))
 	}
+	if n := w.train.Joined(); n > 0 && b != nil {
+		backendOf(b).class.usage.Add(n)
+	}
 	r.counters.CountEnding(oversight.Ending{
 		Joined: w.train.Joined(), Executed: w.executed, Read: read, OnReplica: w.replica,
 		InZone: w.executed && (w.replica || read) && b != nil && backendOf(b).inZone(), Rescued: w.history.Recovered() && w.history.Replays() > 0,

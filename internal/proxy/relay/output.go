@@ -163,9 +163,9 @@ func (s *Session) ready() {
 	if !w.journal.Verifying() && !repeated && s.serves == nil { // or the client's next request would lose the time that it has waited
 		w.clock.EndWait()
 		w.answeredTo = w.Pos()
-		s.r.counters.CountRequest()
+		s.r.counters.CountRequest(s.class.usage)
 		if w.clock.Began() > 0 {
-			s.r.counters.Latency.Add(s.r.now - w.clock.Began())
+			s.r.counters.TimeRequest(s.class.usage, s.r.now-w.clock.Began())
 			q := s.timing()
 			q.End()
 			s.place.Keep(&w.turn, &s.r.sched, q, w.request.Line == &s.class.Primary)

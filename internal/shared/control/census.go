@@ -28,6 +28,7 @@ type Question struct {
 	// ReplaysOf asks for the tables of that epoch's replays, and Kept lets work on all others go on. The primary's agent says both by itself.
 	ReplaysOf uint64        `json:",omitempty"`
 	Kept      *ReplayTables `json:",omitempty"`
+	Order     *Order        `json:",omitempty"` // which comes alone
 }
 
 // ReplayTables is all that some replays may read, write or lock before they have caught up.
@@ -58,6 +59,7 @@ type Answer struct {
 
 	Clients    []Clients   `json:",omitempty"`
 	Applicants []Applicant `json:",omitempty"`
+	Obeyed     *Obeyed     `json:",omitempty"`
 
 	Rows json.RawMessage `json:",omitempty"`
 }

@@ -44,6 +44,7 @@ const (
 	PathCatalogNews   = "catalog-news"
 	PathCatalogLook   = "catalog-look"
 	PathCatalogChange = "catalog-change"
+	PathRetention     = "retention"
 	PathTally         = "tally"
 	PathLoad          = "load"
 	PathReveal        = "reveal"

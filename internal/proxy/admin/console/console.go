@@ -44,6 +44,10 @@ var acknowledged = map[string]string{
 	"COMMIT": "COMMIT", "END": "COMMIT", "ROLLBACK": "ROLLBACK", "DISCARD": "DISCARD ALL", "DEALLOCATE": "DEALLOCATE",
 }
 
+// driversSet matches the settings that drivers make by themselves as they connect.
+var driversSet = regexp.MustCompile(`(?i)^SET (SESSION |LOCAL )?"?(application_name|bytea_output|client_encoding|client_min_messages|datestyle|extra_float_digits|intervalstyle|` +
+	`search_path|standard_conforming_strings|timezone|time zone|names|transaction|characteristics|default_transaction_(isolation|read_only))\b`)
+
 // token matches a comment, a quoted name or string, a word, or any other character.
 var token = regexp.MustCompile(`--.*|(?s:/\*.*?\*/)|(?:"[^"]*")+|(?:'[^']*')+|[^\s;"']+|\S`)
 
@@ -81,6 +85,11 @@ func find(commands []Command, words []string) (statement, error) {
 			return statement{Command: c, argument: unquote(rest[0]), tag: verb}, nil
 		}
 		return statement{}, Errorf(codeSyntax, "usage: %s", strings.TrimSpace(c.Name+" "+c.Argument))
+	}
+	if verb == "SET" && !driversSet.MatchString(strings.Join(words, " ")) {
+		e := Errorf("0A000", "the console changes no setting")
+		e.Hint = "Edit the configuration file, and say RELOAD."
+		return statement{}, e
 	}
 	if tag, ok := acknowledged[verb]; ok {
 		return statement{tag: tag}, nil

@@ -14,6 +14,7 @@ import (
 // Counters only ever grow.
 type Counters struct {
 	Logins, Requests, Transactions uint64
+	Accounts                       Accounts // has the requests again
 	BytesIn, BytesOut              uint64
 	PrimaryReads, ReplicaReads     uint64 // requests of proven reads only
 	BlockReads                     uint64 // reads within transaction blocks that replicas have answered
@@ -75,6 +76,7 @@ func (h *Histogram) Add(d time.Duration) {
 func (c *Counters) Copy() Counters {
 	all := *c
 	all.Errors, all.Failures = maps.Clone(c.Errors), maps.Clone(c.Failures)
+	all.Accounts = c.Accounts.clone()
 	return all
 }
 
@@ -94,7 +96,13 @@ func (c *Counters) LogVerdict(log *slog.Logger, d control.Doubt, v control.Verdi
 }
 
 // CountRequest counts one that has been answered.
-func (c *Counters) CountRequest() { c.Requests++ }
+func (c *Counters) CountRequest(of *Usage) { c.Requests, of.Requests = c.Requests+1, of.Requests+1 }
+
+// TimeRequest takes how long that took.
+func (c *Counters) TimeRequest(of *Usage, took time.Duration) {
+	c.Latency.Add(took)
+	of.Took += took
+}
 
 // Ending is a transaction whose client has its result.
 type Ending struct {

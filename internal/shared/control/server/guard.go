@@ -12,7 +12,7 @@ var proxyPaths = map[string]bool{
 	control.PathHello: true, control.PathStatus: true, control.PathLink: true, control.PathFrontier: true, control.PathRounds: true,
 	control.PathResolve: true, control.PathResolveAll: true, control.PathCancel: true, control.PathBroadcast: true, control.PathPoll: true, control.PathAnswer: true, control.PathAdmit: true,
 	control.PathRoles: true, control.PathRoleStream: true, control.PathReveal: true, control.PathRenew: true, control.PathDoor: true, control.PathTableWaits: true,
-	control.PathExpose: true, control.PathEndExposure: true, control.PathTally: true, control.PathReserve: true, control.PathCarry: true,
+	control.PathExpose: true, control.PathEndExposure: true, control.PathTally: true, control.PathRetention: true, control.PathReserve: true, control.PathCarry: true,
 	control.PathLoad: true, control.PathLockWaits: true, control.PathSignalled: true, control.PathPermit: true, control.PathSlotCopies: true,
 	control.PathCatalog: true, control.PathCatalogNews: true, control.PathCatalogLook: true, control.PathCatalogChange: true,
 }

@@ -106,6 +106,7 @@ func New(cfg Config) *Server {
 	handle(s, control.PathSignalled, s.awaitSignals)
 	handle(s, control.PathAudit, s.audit)
 	handle(s, control.PathTally, s.tally)
+	handle(s, control.PathRetention, s.retention)
 	handle(s, control.PathLoad, s.load)
 	handle(s, control.PathStatus, s.status)
 	handle(s, control.PathCancel, s.cancelStatement)
