@@ -139,6 +139,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [How fast backends are replaced](replacing-backends.md)
 - [Measuring what a transaction costs each host](cost-benchmark.md)
 - [Where the primary's CPU went](primary-cpu.md)
+- [What the servers do beside the application's work](own-work.md)
 - [Plans stay](plans-stay.md)
 - [What the proxy adds to a transaction](own-statements.md)
 - [Reads within a block on replicas](block-reads.md)
