@@ -113,6 +113,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [What a session sees of itself, and PostgreSQL's regression suite](introspection.md)
 - [Logging in without a password list](login.md)
 - [Logins that leave the proxy no key](vouched-logins.md)
+- [A major upgrade as one command](major-upgrade.md)
 - [Who the client is, and how many there are](connection-limits.md)
 - [A credential for proxies](proxy-credential.md)
 - [Which defaults was a backend given?](role-defaults.md)
