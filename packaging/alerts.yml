@@ -25,7 +25,7 @@ groups:
           action: Find the "commit in doubt" lines in the proxy's log, and check the application's data.
 
       - alert: HoldfastNoStandbyToSpare
-        expr: sum without (node) (holdfast_node_streaming) <= holdfast_cluster_quorum and holdfast_cluster_quorum > 0
+        expr: sum without (node) (holdfast_node_streaming unless holdfast_node_far) <= holdfast_cluster_quorum and holdfast_cluster_quorum > 0
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -191,6 +191,13 @@ var clusterMetrics = []metric[control.Status]{
 		}
 	}},
 	perNode("node_lag_bytes", "WAL that a streaming standby has yet to replay.", func(_ *control.Status, n control.NodeStatus) float64 { return float64(n.LagBytes) }),
+	{"node_far", "node", "1 for each node of the far region.", func(s *control.Status, e emit) {
+		for _, n := range s.Nodes {
+			if s.IsFar(n) {
+				e(1, n.Name)
+			}
+		}
+	}},
 	regionLag("region_lag_seconds", "How long ago the far region last had every commit.", func(l *control.RegionLag) float64 { return l.Seconds }),
 	regionLag("region_lag_bytes", "WAL that no node of the far region has flushed.", func(l *control.RegionLag) float64 { return float64(l.Bytes) }),
 }
