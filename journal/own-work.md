@@ -48,6 +48,8 @@ Both builds have the block reads that replicas answer, which left more reads to 
 | On the standbys | 6.20, 2.00, 160 | 5.98, 1.74, 86 |
 | The clients' statements on all servers, µs | 412 | 408 |
 
+On `app` at 700 a second the primary gained nothing that shows: its backends took 329 µs without and 366 with. The standbys ran 5.9 queries of the proxy's in place of 7.3.
+
 With 300 sessions at 400 a second, all backends took 1,233 µs on direct connections, 1,920 before, and 1,587 after the first three changes. So they are not yet as cheap as direct ones.
 
 ## Only argued
@@ -70,5 +72,7 @@ With 300 sessions at 400 a second, all backends took 1,233 µs on direct connect
 
 ## Wrong guesses
 
+- That any proven read goes out whole. A Query is cut at a read by computed names, and on a replica another session's read was stacked between its pieces. The rest then ran under that session's search path.
+  The drill found it, as 42P01 once in about 13,000 operations. Such a Query is again no read. With namesakes on both paths it would have given another tenant's rows.
 - That the temporary tables replaced the backends. Three times as many went for advisory locks.
 - That a bit of `effects.Traits` was free. Their constants are in five files, and the first choice was `DeclaresUnknown`'s. No test noticed.

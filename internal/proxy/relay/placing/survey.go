@@ -50,6 +50,8 @@ func (v *surveyor) add(q *effects.Query) {
 	for i := range q.Statements {
 		st := &q.Statements[i]
 		v.read, v.callsCode = v.read && mayBeInRead(st, v.onlyPrepares), v.callsCode || st.RunsCode
+		// A Query is cut at a statement that is lent something, and no other read may come between its pieces.
+		v.read = v.read && (len(q.Statements) == 1 || st.Needs&^effects.ConstantNeeds == 0)
 		// Only the first statement's settings can go in the prelude.
 		late := slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 		v.short = v.short && !late && (q == v.First || len(st.Gets) == 0 && st.Flags&effects.ReadsAnySetting == 0)
