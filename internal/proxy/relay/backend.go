@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"time"
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/block"
@@ -66,10 +67,11 @@ type Backend struct {
 	types      []byte // of the statement being described
 	status     byte
 	paused     bool
-	heard      bool // since the last sweep
-	warned     bool // that another process has crashed
-	cancels    int  // on their way to it; until they land it gets nothing new
-	portalLeft bool // the proxy's own portal may still be open
+	heard      bool          // since the last sweep
+	warned     bool          // that another process has crashed
+	cancels    int           // on their way to it; until they land it gets nothing new
+	portalLeft bool          // the proxy's own portal may still be open
+	sharesFrom time.Duration // when its reads may share a Sync again
 
 	settings        session.Settings // where they differ from a new connection's
 	given           settings.Given
@@ -304,6 +306,8 @@ func (b *Backend) message(msg []byte) {
 		b.failed(msg)
 	case kind == wire.ReadyForQuery:
 		b.readyForQuery(msg)
+	case kind == wire.CloseComplete && b.queue.Front().standIn:
+		b.readyForQuery(readyAndIdle)
 	default:
 		b.reply(msg)
 	}
@@ -415,15 +419,21 @@ func (b *Backend) failed(msg []byte) {
 		b.misfit(s, &e, wire.ParseError(msg))
 		return
 	}
+	if b.sharingSync() > 0 {
+		if b.dissolve(); b.State >= pool.Closing {
+			return
+		}
+		e.s, s = nil, nil
+	}
 	if e.reads == exchange.SchemaChecked {
 		e.readAs(exchange.Nothing)
 		b.queue.Front().readAs(exchange.Nothing)
 		b.checkFailed(true)
 	}
 	b.forget(&e)
-	synced := e.awaitsReady()
+	synced := e.awaitsReady() && !e.standIn
 	for !synced && b.queue.Len() > 0 {
-		if synced = b.queue.Front().sent == wire.Sync; !synced {
+		if synced = b.queue.Front().endsSkipping(); !synced {
 			skipped := b.pop()
 			b.forget(&skipped)
 		}

@@ -50,7 +50,7 @@ func (s *Session) cancel() {
 	w.cancel.TakeUp()
 	at := cancels.Request{Wait: w.wait, Seat: w.seat, Started: w.started, Read: w.plan.Read(), Replaying: w.journal.Verifying(), Train: w.train.Joined() > 0, Pending: w.flight.Pending() > 0}
 	at.Queued = at.Pending && b != nil
-	at.Running = at.Queued && b.queue.Front().s == s
+	at.Running = at.Queued && b.running() == s
 	switch at.Answer() {
 	case cancels.PutOff:
 		if w.cancel.PutOff(w.clock.Began()); w.wait == flow.ForDelegate {

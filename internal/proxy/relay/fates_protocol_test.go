@@ -40,6 +40,7 @@ var protocolFates = []fated{
 		rewritten shift; Flight: pending open implicit drain copying; ending: refusal paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
 		Triggers: queryText fired noticed`, "they steer a run that is over"},
 	{derived, "signedToken: number text", "it is a copy of the commit's"},
+	{safelyLost, "routing: sharesSync", "it steers a run that is over"},
 	{summedUp, "ending: discarded", "State"},
 	{summedUp, "Triggers: notices", "replied"},
 }

@@ -51,6 +51,7 @@ func (s *Session) checkFresh() bool {
 func (b *Backend) sendProbe() bool {
 	next, may := b.probes.Next(&b.r.frontier, b.id.Node, b.class.probePause, b.r.now)
 	if may {
+		b.endSharedSync()
 		// Like the messages of a client that has left, these can fail without harm to what follows their Sync.
 		e := expect{role: exchange.Client, want: want{reads: exchange.ReplicaPosition, oid: next.Number}}
 		if next.Prepare != nil {

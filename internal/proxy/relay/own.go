@@ -17,6 +17,7 @@ import (
 
 // sendAtCheckout gives the backend the session's state, and begins its block.
 func (s *Session) sendAtCheckout(stmts []effects.Statement, bind []byte) {
+	s.chooseSync(stmts)
 	if s.knock(); !s.prelude(stmts, bind) {
 		if s.w.seat.Limit(stmts) {
 			s.run(sqlLimitTime, exchange.Support).readAs(exchange.TimeLimited)
@@ -107,6 +108,6 @@ func (s *Session) sendAtCommit(st *effects.Statement, commits, marked bool) {
 	if watched {
 		s.backend.statements.Doubt()
 	}
-	s.send(syncMessage, exchange.Closing).readAs(exchange.TransactionOver)
+	s.sendLastSync()
 	s.sendEpilogue()
 }

@@ -34,6 +34,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	first := len(stmts) > 0 && stmts[0].Flags&effects.OwnTransaction != 0 && s.needsSequences(stmts)
 	modules, proves, names := b.reuse.Unloaded(r, stmts, bind, s.w.HasBlock()), s.provesAhead(stmts), s.namesCaller(stmts)
 	if soiled || discards || first || proves || names || modules != nil || !kept.Within(&b.settings) || b.settings.Len() > kept.Len() && !b.settings.Within(&s.settings) {
+		s.keepOwnSync()
 		s.run(sqlBeginPrelude, exchange.Prelude)
 		if soiled {
 			b.scrub(c)
@@ -54,6 +55,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 		changed = true
 	}
 	if borrows {
+		s.keepOwnSync()
 		c.BorrowFor(&stmts[0], needed)
 	}
 	return changed

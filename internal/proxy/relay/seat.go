@@ -34,6 +34,7 @@ type routing struct {
 	plan       placing.Plan
 	stalled    bool // it has waited in a pool that does not move
 	replica    bool
+	sharesSync bool // with the reads beside it
 	seat       placing.Seat
 	timed      bool // the server says that its timeout is a stack's
 	overran    bool // and that has ended it, or the server has refused its loan

@@ -34,11 +34,12 @@ var (
 
 // expect is one message that a backend has yet to answer.
 type expect struct {
-	s      *Session // nil if nobody waits for it any more
-	sent   byte
-	role   exchange.Role
-	simple bool // it is part of running a Query
-	wasted bool // it is a client's part of a read that nobody waits for any more
+	s       *Session // nil if nobody waits for it any more
+	sent    byte
+	role    exchange.Role
+	simple  bool // it is part of running a Query
+	standIn bool // it is a Sync, for which a Close was sent; see onesync.go
+	wasted  bool // it is a client's part of a read that nobody waits for any more
 
 	undo    int32 // the mark in the session's statements before it
 	changes int32 // the length of the attempt's changes before it
@@ -71,6 +72,9 @@ func (e *expect) mayFail() { e.role = exchange.Optional }
 
 // awaitsReady reports whether only a ReadyForQuery ends the replies.
 func (e *expect) awaitsReady() bool { return exchange.AwaitsReady(e.sent) }
+
+// endsSkipping reports whether the server answers it, and what follows it, though an earlier message has failed.
+func (e *expect) endsSkipping() bool { return e.sent == wire.Sync && !e.standIn }
 
 // send writes a message to the session's backend, and queues what to do with
 // the replies. The result is valid until the next send.

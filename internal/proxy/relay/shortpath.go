@@ -10,10 +10,13 @@ import (
 // if it would do nothing there. The simulations run both paths, and want the same messages. See journal/short-path.md.
 
 // short reports whether the attempt is on that path, up to the statements that enter was last given.
-func (s *Session) short() bool {
+func (s *Session) short() bool { return s.ordinary() && !s.r.cfg.FullPath }
+
+// ordinary reports whether those and all before them are, in a session and on a backend that add nothing to them.
+func (s *Session) ordinary() bool {
 	w := s.w
 	return !w.unusual && w.flags&^effects.OrdinaryFlags == 0 && s.pin == 0 && !w.judgement.Stale() && w.Status() != wire.Failed &&
-		(s.backend == nil || !s.backend.triggers.Attached()) && !s.r.cfg.FullPath
+		(s.backend == nil || !s.backend.triggers.Attached())
 }
 
 // meet comes ahead of any check of statements. q has them, or is nil.

@@ -31,6 +31,7 @@ func (r *Relay) attachAndStack(s *Session, b *Backend) {
 	}
 	if b.checkReads(); b.replica {
 		b.endStack()
+		b.endSharedSync()
 	}
 }
 
@@ -75,7 +76,7 @@ func (r *Relay) unblockStacks() {
 	for i := 0; i < len(r.stacks); {
 		b := r.stacks[i]
 		if b.State == pool.Busy && b.queue.Len() > 0 && len(b.users) > 0 {
-			if !b.paused && !b.Blocked(r.now) {
+			if !b.paused && !b.blocked() {
 				i++
 				continue
 			}
@@ -85,9 +86,23 @@ func (r *Relay) unblockStacks() {
 	}
 }
 
+// blocked gives reads that share a Sync more time, since the first is answered only with the last.
+func (b *Backend) blocked() bool {
+	now := b.r.now
+	return b.Blocked(now) && b.Blocked(now-time.Duration(b.sharingSync())*b.Line.Patience()/8)
+}
+
+// running returns the session on whose messages the backend is at work, if that is known.
+func (b *Backend) running() *Session {
+	if b.sharingSync() > 0 {
+		return nil
+	}
+	return b.queue.Front().s
+}
+
 // evict reruns elsewhere every read but the one that the backend is working on.
 func (b *Backend) evict() {
-	paused, running := b.paused, b.queue.Front().s
+	paused, running := b.paused, b.running()
 	for _, s := range snapshot(b.users) {
 		if s != running && s.backend == b && s.w.plan.Read() && !s.skipsCheck() {
 			b.r.counters.Evicted++

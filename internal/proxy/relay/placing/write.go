@@ -25,16 +25,29 @@ func StackableWrite(st *effects.Statement) bool {
 		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 }
 
+const maxRequest = 8 << 10
+
 // isLoneWrite reports whether a request has all come, and runs one such statement to its end. first is its first
 // query. It is the simple message if there is one, and otherwise begins the input.
 func isLoneWrite(first *effects.Query, simple, input []byte) bool {
-	const maxRequest = 8 << 10
 	if first == nil || len(first.Statements) != 1 || !StackableWrite(&first.Statements[0]) {
 		return false
 	}
 	if simple != nil {
 		return simple[0] == wire.Query && len(simple) <= maxRequest
 	}
+	_, runs := oneRun(input)
+	return runs
+}
+
+// IsOneRun reports whether the input begins with a whole request that runs one statement to its end, in the unnamed portal.
+func IsOneRun(input []byte) bool {
+	portal, runs := oneRun(input)
+	return runs && len(portal) == 0
+}
+
+// oneRun is that for any portal.
+func oneRun(input []byte) (portal []byte, runs bool) {
 	rest := input[:min(len(input), maxRequest)]
 	take := func(kind byte) (body wire.Reader, found bool) {
 		if msg := wire.First(rest); msg != nil && msg[0] == kind {
@@ -47,7 +60,8 @@ func isLoneWrite(first *effects.Query, simple, input []byte) bool {
 	describe, described := take(wire.Describe)
 	execute, executed := take(wire.Execute)
 	_, synced := take(wire.Sync)
-	return bound && executed && synced && bytes.Equal(bind.String(), execute.String()) && execute.Int32() == 0 &&
+	portal = bind.String()
+	return portal, bound && executed && synced && bytes.Equal(portal, execute.String()) && execute.Int32() == 0 &&
 		(!parsed || bytes.Equal(parse.String(), bind.String())) && (!described || describe.Byte() == 'P')
 }
 
