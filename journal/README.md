@@ -43,6 +43,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Sending a write behind a commit](following-a-commit.md)
 - [Stacking writes](stacking-writes.md)
 - [Stacking reads against head-of-line blocking](stacking.md)
+- [The proxy's thread](short-path.md)
 - [Whole transactions beside PgBouncer](transactions-speed.md)
 - [What the runs at full size found](fleet.md)
 - [Traffic worth tuning on](application-traffic.md)
