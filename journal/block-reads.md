@@ -22,6 +22,60 @@ That backend might as well take the locks. Then deadlocks, timeouts, direct logi
 | Parse of the client's own text | Exact errors, but much of the read's cost |
 | **Parse of `select from t`** | One message. It also makes `SET TRANSACTION` too late, as the read would. Only an error's position must be translated |
 
+## Three ways to keep the tables
+
+[`other-locks.patch`](../experiments/block-reads) has the other two. In both the witness gets only `BEGIN`, and takes the block's locks before it runs anything.
+The mix is four reads of five tables in 85% of blocks, and a read and two writes in the rest. PostgreSQL 18 as 1+2, 48 backends, 64 clients, a core each for the nodes, the proxy and `pgbench`,
+which two idle clusters shared. Medians of three alternating runs of 3 s on a busy machine. CPU is in µs for a block, agents included.
+
+| | Blocks a second | Primary | Proxy | `TRUNCATE` on a direct login | `LOCK NOWAIT` after the last block | A write past an `ALTER` that waits for the block |
+|---|---|---|---|---|---|---|
+| **The witness locks** | 708 (675-769) | 888 | 654 | Waits | Succeeds | At once |
+| A holder for each proxy, replaced every 100 ms | 848 (839-1,006) | 612 | 524 | Waits | **55P03** | **Both hang, until `lock_timeout` fails the `ALTER`** |
+| Locks only when work is announced | 807 (662-1,087) | 648 | 546 | **Succeeds, and the block's count goes from 1 to 0** | Succeeds | At once |
+
+Either saves the primary about 30% more, by three wake-ups of five. Neither gives only what one server could.
+
+- The holder's deadlock can be shown to the server, if the holder waits for an advisory lock of the block's. That was tried by hand and not built. It is then resolved after `deadlock_timeout`,
+  so any shorter `lock_timeout` still fails, and all readers of the table stand still meanwhile. One idle block would also keep the holder's other tables, and whoever terminates the holder takes the locks of all its blocks.
+- A direct `LOCK`, `TRUNCATE` or `VACUUM FULL` fires no event trigger, and a paused proxy answers no announcement. The prototype announces only within one proxy, so its figures are the design's best.
+
+On the drill's `orm` mix a block has 0.7 such further wake-ups, and not three. There the gain would be small.
+
+## What it gains
+
+The same rig, with one idle cluster beside it. *Before* is the same commit with no crowd ever large.
+
+| | Blocks a second | ms | Primary | Standbys | Proxy |
+|---|---|---|---|---|---|
+| Direct, 32 clients | 661 (630-737) | 48 | 1,364 | 318 | |
+| Before, 64 clients | 901 (787-1,016) | 72 | 968 | 339 | 571 |
+| **After** | 1,533 (1,493-1,538) | 42 | 555 | 510 | 471 |
+| Before and after, 8 clients, two runs | 1,032; 1,174 | 8.3; 6.8 | 858; 625 | 313; 774 | 537; 632 |
+| The same, 2 clients, whose reads do not move | 847; 872 | 2.4; 2.3 | 810; 767 | 356; 350 | 543; 531 |
+
+Between sittings the machine's speed drifted by a factor of two. In a profile the primary's agent and its SQL were about 30% of what is left, and the writes about 20%.
+
+BENCH
+
+| Change | By itself |
+|---|---|
+| The witness locks by a Parse, and gets no round and no wait for visibility | 889 to 1,475 a second, and the primary from 1,101 to 563, in single runs |
+| A block that only locked ends with no marker, and the next may follow its end in one packet | 710 (609-834) to 875 (728-895), and 996 to 831. Its `COMMIT` also survives a crash with no replay |
+| A column that is named like an enum is no cast to a time, and a view's tables are locked with it | On the drill's `orm` mix, from 0.2 to 0.4 moved reads for each operation |
+| Only a change that bears on the read keeps it on the primary | Any announced DDL had kept a fifth of that mix's block reads there. Not measured afterwards |
+
+A crowd is four clients waiting at once, averaged over 250 ms. It was set so that two never make one, and eight gained. Where the primary has cores to spare, a closed loop can still lose, since each read takes longer.
+The first design's attempt to choose by latency failed, as told below.
+
+## What we guessed wrong
+
+- **That the lock could stand for a Parse when the backend is chosen.** A Parse is not asked which custom settings its block may go on to miss. Such blocks then had to move later, and one got 40001. The simulation found it.
+- **That most ORM reads were detachable already.** `orders.status` was taken for a cast to the enum `status`, which kept over half of them on the primary.
+- **That a witness's end could ride with the backend's next use.** It holds locks, so a `LOCK NOWAIT` after the `COMMIT` would fail. It rides only if another block is queued.
+
+Not built: sending the lock and the read side by side, which is right only if another block has held that table throughout; and partitioned tables, whose locks depend on the plan.
+
 ## The first design
 
 ### The problem
