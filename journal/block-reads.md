@@ -56,7 +56,16 @@ The same rig, with one idle cluster beside it. *Before* is the same commit with 
 
 Between sittings the machine's speed drifted by a factor of two. In a profile the primary's agent and its SQL were about 30% of what is left, and the writes about 20%.
 
-BENCH
+`go run ./bench --only 'cost/oltp|orm/capacity' --host-cores 1 --backends 48 --rows 100000`, in single runs of 3 s, before the last change below. Each cell is a second, and the primary's µs.
+
+| | Direct | Before | After |
+|---|---|---|---|
+| `oltp-read-write` | 422; 2,068 | 504; 1,673 | 495; 1,105 |
+| `oltp-read-only` | 1,036; 890 | 774; 1,119 | 555; 375 |
+| The drill's `orm` mix, at its capacity | 509; 1,455 | 287; 2,126 | 266; 2,303 |
+
+So the aims of half the CPU and twice the rate are met only where blocks of reads are most of the traffic. Half of the drill's frameworks read outside blocks, and its costs lie elsewhere.
+Long blocks lose in a closed loop: no core was full, and each of 14 reads waited for a frontier while its block held one of too few backends.
 
 | Change | By itself |
 |---|---|
@@ -64,6 +73,7 @@ BENCH
 | A block that only locked ends with no marker, and the next may follow its end in one packet | 710 (609-834) to 875 (728-895), and 996 to 831. Its `COMMIT` also survives a crash with no replay |
 | A column that is named like an enum is no cast to a time, and a view's tables are locked with it | On the drill's `orm` mix, from 0.2 to 0.4 moved reads for each operation |
 | Only a change that bears on the read keeps it on the primary | Any announced DDL had kept a fifth of that mix's block reads there. Not measured afterwards |
+| A queue for the primary no longer spaces frontier requests out while blocks wait for them, which fed itself | Blocks of 14 reads: 390 (371-453) to 476 (451-793). The first mix: 768 (617-1,245) to 1,026 (457-1,056) |
 
 A crowd is four clients waiting at once, averaged over 250 ms. It was set so that two never make one, and eight gained. Where the primary has cores to spare, a closed loop can still lose, since each read takes longer.
 The first design's attempt to choose by latency failed, as told below.

@@ -60,7 +60,11 @@ func (r *Relay) askFrontier() time.Duration {
 	polling = polling || r.replays.Polls() || r.seals.Awaited()
 	held, open := r.unsafe.OfPrimary()
 	r.frontier.Pace(held || len(r.notifying) > 0 || r.logLag.StopsWrites(), open || r.logLag.StopsWrites())
-	if r.frontier.Spare(r.now, r.sched.PrimaryDelay); r.frontier.Due(r.now, polling) <= 0 {
+	queueing := r.sched.PrimaryDelay
+	if len(r.delegates.list) > 0 { // their blocks hold the backends that the queue waits for
+		queueing = 0
+	}
+	if r.frontier.Spare(r.now, queueing); r.frontier.Due(r.now, polling) <= 0 {
 		if !r.frontier.Awaited(polling) {
 			r.counters.Heartbeats++
 		}
