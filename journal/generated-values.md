@@ -72,6 +72,7 @@ A value that is taken from the wrong place would pass the digest, so each step g
 | A column is named like the row, an inner query has the same name, or `USING` merges two | PostgreSQL's rules for names. Anything with unknown columns in scope ends the trail |
 | `id \|\| n` | The longest and the shortest match must agree |
 | `lpad` cuts a long number | The text must begin with padding, and have had none before |
+| Another `INSERT` returns its copy of an id, which a `numeric(9,-1)` or a `real` has rounded, or a trigger has replaced | Only types that store it as given are followed, and triggers are read by tokens. Our first version stored the changed copy as the id (`changed_copy_taken_for_the_id`) |
 | A sort or a join reorders the rows | Values of a sequence or `uuidv7()` are sorted, and random ones may have any order. Refused beside given values, or for a sequence that descends. We first asked the seal's reading for the direction, but none is made where tenants have sequences of one name. It is in the catalog now |
 | A filter hides one of an `UPDATE`'s two rows | Both would get the one UUID. Refused |
 | `INSERT ... DO NOTHING RETURNING id`, in a `UNION` with the older row | Nothing says which side gave the id, and no lock keeps the older row. Not followed |

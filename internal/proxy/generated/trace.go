@@ -184,8 +184,8 @@ func (l *level) insertion(n *pg.InsertStmt) form {
 	}
 	for i := 0; i < min(len(given), len(n.Cols)) && !given[i].many; i++ {
 		c := n.Cols[i].GetResTarget()
-		if place := table.Place(c.Name); place >= 0 && given[i].trails != nil && c.Indirection == nil && !table.MayReplace(c.Name) {
-			own := &stored.fields[place]
+		if given[i].trails != nil && c.Indirection == nil && table.StoresAsGiven(c.Name) {
+			own := &stored.fields[table.Place(c.Name)]
 			own.trails = append(own.trails, given[i].loosened(true).through(one(value.unquoted), true)...)
 		}
 	}

@@ -295,25 +295,33 @@ func (t *Target) triggers() (functions []nodeID) {
 	return functions
 }
 
-var (
-	returnsRow = regexp.MustCompile(`(?i)\breturn\s+([^;]*?)\s*;`)
-	fillsNew   = regexp.MustCompile(`(?i)\bnew"?\s*:?=|\binto\s+(strict\s+)?([\w."]+\s*,\s*)*"?new"?[\s;,]|\bcall\b|\balias\b`)
-)
+var returnsRow = regexp.MustCompile(`(?i)\breturn\b\s*([^;]*?)\s*;`)
 
 // MayReplace reports whether such a trigger may give a column another value.
 func (t *Target) MayReplace(column string) bool {
-	functions := t.triggers()
-	if functions == nil {
-		return false
-	}
-	field := `"?new"?\s*\.\s*"?` + regexp.QuoteMeta(strings.ToValidUTF8(column, "")) + `\b"?`
-	assigns := regexp.MustCompile(`(?i)` + field + `\s*:?=|\binto\s+(strict\s+)?([\w."]+\s*,\s*)*` + field)
-	return slices.ContainsFunc(functions, func(function nodeID) bool {
+	return slices.ContainsFunc(t.triggers(), func(function nodeID) bool {
 		body := t.catalog.bodyOf(function).PLpgSQL
-		return body == "" || assigns.MatchString(body) || fillsNew.MatchString(body) ||
+		return body == "" || assignsField(sqltext.Scanner{Text: []byte(body)}, column) ||
 			slices.ContainsFunc(returnsRow.FindAllStringSubmatch(body, -1), func(m []string) bool {
 				return !slices.Contains([]string{"new", "old", "null"}, strings.ToLower(m[1]))
 			})
+	})
+}
+
+// exactColumnTypes are those that store an id, a UUID or a time as it is given, as shortHash has them. The first is for a layout without types.
+var exactColumnTypes = func() (hashes [][]byte) {
+	for dataType := range strings.SplitSeq(" 20,-1,0 21,-1,0 23,-1,0 1700,-1,0 2950,-1,0 1184,-1,0 114,-1,0 3802,-1,0 25,-1,100 1043,-1,100", " ") {
+		hashes = append(hashes, shortHash(dataType))
+	}
+	return hashes
+}()
+
+// StoresAsGiven reports whether an INSERT leaves such a value unchanged in a column. A trigger may replace it, and a type may round it.
+func (t *Target) StoresAsGiven(column string) bool {
+	place := t.Place(column)
+	return place >= 0 && !t.MayReplace(column) && !slices.ContainsFunc(t.tables, func(u *unit) bool {
+		dataType := slices.Concat(u.Columns, u.Layout.Columns)[(2*place+1)*shortHashSize:]
+		return !slices.ContainsFunc(exactColumnTypes, func(hash []byte) bool { return bytes.HasPrefix(dataType, hash) })
 	})
 }
 
