@@ -5,6 +5,7 @@ The testers, all models, saw these and did not find a cause or write a case. Bug
 | Seen | How often | What is known |
 |---|---|---|
 | A prepared call of a function that splices free text got 08007 with no fault, 4 s after a switchover | Once in 16,021 transactions of random sessions, on a5cedc8 | Neither the server nor an agent logged an end of its backend, so the proxy probably gave it up. 534 such calls beside DDL did not repeat it |
+| One Query that made about 60 schemas got 08007 with no fault, and its verdict had 3 to 186 ms | Three times on starved cores, two of them with three clusters on two cores | In the run that was traced, the event loop had just stood still for 3.7 s, and the lease had lapsed. `Frontier.KeptUp` dated the outage from 10 s earlier, as it does for lapses in a row, so the request had no time left. `awaitsCatalog` then gave the backend up, and the verdict came too late. How much of the stall is the proxy's own work is unknown: such a Query took 2 s of its CPU time. Stopping the proxy under short DDL did not repeat it |
 | 57P03 after only 4 to 7 s, for a Parse and its Execute, as a partition ended | Three times, once without starvation | Nothing |
 | 57P03 2.1 s into a block after a hung worker, and others after 8.9 s. In the same check of clients' records, 406 requests took over 10 s and a cancel was lost | One run of 18 faults | The checker itself ran up to 6.5 s late. No check of data, locks, notifications or cursors failed |
 | In `TestWorkOnAnotherServerIsNeverRepeated` on 18, a block's first write was sent on two connections | Once, at e4039b1, beside two other packages | The log shows that its replay was refused, and the other server was not visited twice. [It did not recur](../experiments/leads) in 808 such blocks on 138 clusters, with a slow tap or beside DDL. The test counts from the first write again, and would show both sends |
