@@ -141,3 +141,9 @@ The replicas are quicker only once nearly all reads have moved. A trial of every
 
 The simulation plays reading blocks among all its other traffic and faults, and `TestReplicasAnswerReadsWithinBlocks` compares them with a direct connection. Each of 15 mutants in `test/mutants` is caught.
 One survived at first: it let a block's next statement run on the primary before that showed what a replica had. It now has a scene of its own.
+
+## On a quiet machine
+
+[Three alternating runs](../docs/performance.md#against-an-earlier-build) with one proxy core showed what the noisy ones had not. `oltp_read_write` fell from 874 a second to 647, though the primary's CPU for each fell by 36%.
+The proxy's core was 90% busy or more in both builds, and a block now costs it 1,399 µs for 1,123. `oltp_read_only` kept its rate within the noise, at 30% of the primary's CPU.
+So the rule should also ask which of the two is short of CPU: a proxy whose own thread is full gains nothing by moving a read. That is not built.

@@ -99,3 +99,32 @@ The check, the marker, the xid, the sequence and `currval` still add about half 
 - `ANALYZE` and temporary objects still set the check off. A backend cannot tell their invalidations from DDL's, so each backend's next request waits for a call to the agent.
 - On point reads, 54% of a proxy's time is in system calls, and 37% in sending alone. The keeper's checkpoints take 5.5%, against an aim of 3%. No function of the relay's has over 1.2%.
 - With four nodes or more a commit still waits for the agent, since [the gate](log-gate.md#what-it-does-not-replace) does not see a sender without a slot. Those requests are spaced like the others.
+
+## Commit 2803f6e against e453cbd
+
+The builds took turns on an idle 32-core machine, with PostgreSQL 18 as 1+2 and its files in memory. [Real programs](../docs/performance.md#real-programs) has the share of transactions that each rescues.
+
+    go run ./bench --only '^cost/' --sides '^Holdfast$' --pg-bin DIR --host-cores 2 --rows 100000 --for 3s --warmup 2s
+    go run ./bench --fleet --only fleet/crash --sides 40000 --pg-bin DIR --rows 100000 --backends 400 --rate 10000 --for 15s --warmup 5s
+
+| The primary's CPU for each transaction, with its agent, in µs | Commit e453cbd | Commit 2803f6e | Ratio |
+|---|---|---|---|
+| TPC-B | 838 (804-910) | 780 (758-858) | 0.93 |
+| An ORM's block with an id and a trigger | 749 (641-765) | 736 (695-749) | 0.98 |
+| Row security by a setting | 461 (451-518) | 530 (519-564) | 1.15 |
+| A function that writes | 219 (203-225) | 219 (208-260) | 1.00 |
+| A job queue | 1,512 (1,313-1,768) | 1,493 (1,432-1,503) | 0.99 |
+| A single `UPDATE` | 198 (154-202) | 207 (185-210) | 1.05 |
+| `oltp_read_write` | 2,368 (2,103-2,453) | 2,400 (2,324-2,738) | 1.01 |
+| `oltp_read_only` | 1,624 (1,527-1,777) | 1,699 (1,546-1,860) | 1.05 |
+| Point reads, prepared | 14.2 (13.7-16.4) | 16.0 (14.2-17.9) | 1.13 |
+| The `app` mix | 400 (358-474) | 370 (349-376) | 0.93 |
+| Four transactions of a migration | 100,968 (96,774-111,429) | 106,207 (105,000-106,207) | 1.05 |
+
+Only for row security do the ranges not overlap.
+
+| A crash under 40,000 sessions, 12 proxies and 10,000 transactions a second | Commit e453cbd | Commit 2803f6e |
+|---|---|---|
+| Longest wait, ms | 128 (114-148) | 140 (109-236) |
+| Errors | 7 (3-7) | 7 (6-7) |
+| Dropped sessions and violations | 0 | 0 |
