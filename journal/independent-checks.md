@@ -72,7 +72,7 @@ Four clusters of e453cbd, of three and seven nodes, were upgraded under load and
 
 Of the owner's 267 cases, 260 passed on 089f853, and one more once its driver was installed. `currval_with_many_tenants` and `private_function_pins_everyone` failed, as known issues. Three lacked a program, and one had [an exception within psycopg](open-leads.md).
 
-[The fixes' cost](../docs/performance.md#against-the-last-release) was measured twice. On a174877 the primary's CPU for each transaction was 0.94 to 1.28 times e453cbd's, the most for `oltp_read_write`.
+[The fixes' cost](primary-cpu.md#commit-2803f6e-against-e453cbd) was measured twice. On a174877 the primary's CPU for each transaction was 0.94 to 1.28 times e453cbd's, the most for `oltp_read_write`.
 The longest wait under 40,000 sessions was then 165 ms (146-183) against 141 (131-144). No change since was meant to make it cheaper.
 
 ## Commit 92502c0
