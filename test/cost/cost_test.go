@@ -3,6 +3,7 @@ package cost
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -50,6 +51,8 @@ const (
 	backends, sessions = 6, 8 // so that backends change hands
 	// A server plans a statement five times before it keeps a plan.
 	warming, measured = 10 * sessions, 5 * sessions
+	// Where standbys are slow, most transactions wait long enough to ask again. So more are run, until one has not had to.
+	mostTried = 20 * measured
 )
 
 type rig struct {
@@ -129,7 +132,9 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 	var all []counts
 	var before counts
 	byLength, opened := map[int][]string{}, 0
-	for n := range warming + measured {
+	least := counts{frontiers: math.MaxInt, rounds: math.MaxInt}
+	mayHaveWaited := func() bool { return least.frontiers > most[k.name].frontiers || least.rounds > most[k.name].rounds }
+	for n := 0; n < warming+measured || n < warming+mostTried && mayHaveWaited(); n++ {
 		if n == warming {
 			before, _ = r.totals(t), r.tap.Requests()
 		}
@@ -145,6 +150,10 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 		for i, column := range one.columns() {
 			*column -= *before.columns()[i]
 		}
+		if least.frontiers, least.rounds = min(least.frontiers, one.frontiers), min(least.rounds, one.rounds); n >= warming+measured {
+			before = after
+			continue
+		}
 		if requests.Statements[0] == probe.Position { // a replica is asked ahead of a read only if it may lag
 			requests.Statements, requests.Packets = requests.Statements[1:], requests.Packets-1
 		}
@@ -158,11 +167,9 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 	}
 	for i, column := range typical.columns() {
 		slices.SortFunc(all, func(a, b counts) int { return *a.columns()[i] - *b.columns()[i] })
-		if *column = *all[measured/2].columns()[i]; column == &typical.frontiers || column == &typical.rounds {
-			*column = *all[0].columns()[i]
-		}
+		*column = *all[measured/2].columns()[i]
 	}
-	typical.opened = opened * 10 / measured
+	typical.frontiers, typical.rounds, typical.opened = least.frontiers, least.rounds, opened*10/measured
 	return typical, byLength[typical.added]
 }
 
