@@ -16,9 +16,13 @@ import (
 // mostRehearsed is how many of a transaction's statements are.
 const mostRehearsed = 256
 
+// mostPassed bounds the bytes that a Trail copies. No journal is charged for them.
+const mostPassed = 32 << 10
+
 // Trail is what a rehearsal needs of a first run, beside its Values. The zero value is ready.
 type Trail struct {
 	passed []passed
+	size   int  // of their texts and Binds
 	shown  bool // its client has had data in an open block
 }
 
@@ -28,10 +32,11 @@ type passed struct {
 	shown bool
 }
 
-// Pass takes a statement that Values has skipped, and that no rehearsal has found steady.
+// Pass takes a statement that Values has skipped, and that no rehearsal has found steady. One that does not fit is left out.
 func (t *Trail) Pass(st Statement) {
-	if len(t.passed) < mostRehearsed {
-		t.passed = append(t.passed, passed{Statement: st})
+	if size := t.size + len(st.Text) + len(st.Bind); len(t.passed) < mostRehearsed && size <= mostPassed {
+		st.Text, st.Bind = bytes.Clone(st.Text), bytes.Clone(st.Bind) // or they would keep all the input that the journal lets go
+		t.passed, t.size = append(t.passed, passed{Statement: st}), size
 	}
 }
 
