@@ -26,6 +26,7 @@ type Doubts struct {
 	unsettled     string   // one whose lasting value only the epilogue can tell, until that has
 
 	spelt          effects.SpeltChanges // by the code that the attempt has defined
+	searched       *search              // the last text that was added to that
 	madeDeferrable bool                 // a trigger
 	late           bool                 // code may run at the commit, of which only the epilogue can tell what it leaves
 

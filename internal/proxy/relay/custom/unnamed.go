@@ -105,6 +105,13 @@ func (c *Scope) noteAttached() {
 	}
 }
 
+// A search of a text is kept, since a migration's Query has thousands of statements.
+type search struct {
+	text    string
+	by      *effects.Analyzer
+	callers effects.Callers
+}
+
 // noteUncataloguedCode follows what such a statement does that no question before the commit can show.
 func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 	k := c.Doubts
@@ -114,8 +121,11 @@ func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 		}
 		text := c.Source.Running()
 		text = text[:min(len(text), longestSpelt)]
-		k.spelt.Add(string(text))
-		c.Triggers.noteCallers(c.Analyzer, st, text)
+		if last := k.searched; last == nil || last.by != c.Analyzer || last.text != string(text) {
+			k.searched = &search{string(text), c.Analyzer, c.Analyzer.CallersIn(st, text) & effects.AttachedCaller}
+			k.spelt.Add(k.searched.text)
+		}
+		c.Triggers.noteCallers(k.searched.callers, st)
 	}
 	mayFire := st.Flags&effects.Writes != 0 && (st.MayCommit || st.Flags&effects.Defines != effects.Defines)
 	k.late = k.late || st.Traits&effects.DefersText != 0 || k.madeDeferrable && mayFire
@@ -123,8 +133,8 @@ func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 }
 
 // noteCallers follows DDL. A trigger may call a function that is no more committed than itself.
-func (t *Triggers) noteCallers(a *effects.Analyzer, st *effects.Statement, text []byte) {
-	if t.callers |= a.CallersIn(st, text); t.callers != 0 && st.Traits&effects.AttachesDeferred != 0 {
+func (t *Triggers) noteCallers(found effects.Callers, st *effects.Statement) {
+	if t.callers |= found; t.callers != 0 && st.Traits&effects.AttachesDeferred != 0 {
 		t.callers |= effects.DeferredCaller
 	}
 }
