@@ -113,6 +113,7 @@ type Report struct {
 
 	// Complete is the latest Written.By whose position a far node has flushed.
 	Complete time.Time `json:",omitzero"`
+	Opened   uint64    `json:",omitempty"` // the Epoch of a far node's record
 }
 
 // Poll asks whether the primary should be replaced. It binds nobody, and keeps

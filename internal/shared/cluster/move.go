@@ -74,6 +74,22 @@ func (r *Record) noteOpening() {
 	}
 }
 
+// confirmMove clears Record.Relieved. The old home's store may forget the write that moved the home, since it lies on disks that
+// can go back. Its voters could then elect beside the new ones, unless most of them know better: see recall, and onPoll.
+func (n *Node) confirmMove() {
+	epoch, relieved := n.promised, n.record.Relieved
+	if count(relieved, func(name string) bool { return n.reign.standby(name).report.Opened == epoch }) < Majority(len(relieved)) {
+		return
+	}
+	n.update(func(r *Record) bool {
+		if r.Epoch != epoch || r.Relieved == nil {
+			return false
+		}
+		r.Relieved = nil
+		return true
+	})
+}
+
 // ErrTriedEnough is final.
 var ErrTriedEnough = errors.New("each election has gone to a node of the old home")
 

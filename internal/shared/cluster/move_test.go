@@ -151,3 +151,50 @@ func TestPromisesHoldWhileTheHomeMoves(t *testing.T) {
 		t.Errorf("the home never moved in %d of %d schedules", stayed, len(moved))
 	}
 }
+
+// The old home's store forgets the write that has moved the home, as the link is cut.
+func TestAForgottenMoveGivesNoSecondPrimary(t *testing.T) {
+	for knowing := range 3 {
+		w, before := movedUnheard(t, knowing)
+		w.cutLink(true)
+		w.record = before
+		for _, h := range w.region("west") {
+			w.cut[[2]*host{h, nil}] = false
+		}
+		if w.run(10 * time.Second); w.violation != nil {
+			t.Fatalf("%d of the old voters have heard of the move", knowing)
+		}
+	}
+}
+
+// movedUnheard stores a move of which only that many old voters learn, and returns the record before it.
+func movedUnheard(t *testing.T, knowing int) (w *world, before cluster.Record) {
+	w = calmRegions(t)
+	w.tendMoves()
+	w.askMove()
+	w.runUntil(time.Second, func() bool { return w.record.Claimed > w.record.Epoch })
+	w.run(20 * ms)
+	before = w.record
+	for _, h := range w.region("west")[knowing:] {
+		w.cut[[2]*host{h, nil}] = true
+	}
+	if w.run(time.Second); before.Home() != "west" || w.record.Home() != "east" || (w.primary() != nil) != (knowing == 2) {
+		t.Errorf("%d of the old voters know, there is a primary: %t, and the record is %+v", knowing, w.primary() != nil, w.record)
+	}
+	return w, before
+}
+
+func TestANewHomeTakesOverFromOldVotersThatNeverConfirm(t *testing.T) {
+	w, _ := movedUnheard(t, 0)
+	w.cutLink(true)
+	for _, h := range w.region("west") {
+		h.powerOff()
+	}
+	acknowledged := slices.Clone(w.acknowledged)
+	if err := w.takeOver("east"); err != nil || !w.runUntil(3*time.Second, func() bool { return w.primary() != nil }) {
+		t.Fatalf("%v, and the record is %+v", err, w.record)
+	}
+	if slices.ContainsFunc(acknowledged, func(c commit) bool { return !w.primary().has(c) }) {
+		t.Error("a commit is lost")
+	}
+}

@@ -64,6 +64,8 @@ type Record struct {
 
 	Failovers []Failover `json:",omitempty"`
 
+	// Relieved are the voters before a move, until most of them have a record of it. No primary has a lease till then.
+	Relieved []string `json:",omitempty"`
 	Move     Move     `json:",omitzero"`
 	Takeover Takeover `json:",omitzero"`
 }

@@ -153,6 +153,7 @@ func (n *Node) lead() {
 	voterSets := [][]string{r.voters}
 	if r.appointed == nil {
 		voterSets = n.record.voterSets()
+		n.confirmMove()
 		n.shiftVoters()
 		n.adjustBrake()
 	}
@@ -254,6 +255,9 @@ func (n *Node) open() {
 			}
 			if rec.TakingOver() {
 				rec.Takeover.Kept = kept
+			}
+			if rec.Far(failover.To) {
+				rec.Relieved = rec.Voters
 			}
 			if rec.Epoch > 0 {
 				earlier := rec.Failovers[max(0, len(rec.Failovers)+1-keptFailovers):]

@@ -77,6 +77,10 @@ func (n *Node) Snapshot() Snapshot {
 	}) {
 		s.LeaseEnd = time.Time{} // a commit would hang, so proxies had better not send one
 	}
+	if n.record.Relieved != nil {
+		s.LeaseEnd = time.Time{}
+		s.Self.Warning = "it serves once most of the old home's voters have confirmed the move; if they are gone, run 'holdfast takeover'"
+	}
 	s.Acknowledged = n.acknowledged()
 	// While the voters change, a position is safe if it meets the larger quorum.
 	s.Quorum = commitQuorum(n.record.Voters, n.name())
@@ -144,6 +148,9 @@ func (n *Node) report() Report {
 	if n.reign == nil {
 		r.Obstacle = n.obstacle()
 		r.Promotable = r.Obstacle == ""
+	}
+	if n.record.Far(n.name()) {
+		r.Opened = n.record.Epoch
 	}
 	r.Slots, r.Complete = s.status.Slots, s.arrears.complete
 	r.Replayed, r.Delayed, r.Locked, r.Settings, r.Jammed = s.status.Replayed, s.status.Delayed, s.status.Locked, s.status.Settings, s.jammed

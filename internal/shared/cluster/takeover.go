@@ -69,7 +69,7 @@ func PlanTakeover(region string, copies []Copy) (Plan, error) {
 	switch {
 	case r.Epoch == 0:
 		return p, fmt.Errorf("no agent of region %s that answers knows of a cluster", region)
-	case r.Home() == region && !r.TakingOver():
+	case r.Home() == region && !r.TakingOver() && r.Relieved == nil:
 		return p, ErrTakenOver
 	}
 	var reserves []string
@@ -77,7 +77,7 @@ func PlanTakeover(region string, copies []Copy) (Plan, error) {
 		member, _ := r.Member(c.Name)
 		switch p.Floor = max(p.Floor, r.Claimed+foundingGap, c.Promised+foundingGap); {
 		case member.Region != region || member.Leaving || c.Record.Rivals(r):
-		case c.Hears:
+		case c.Hears && (r.Relieved == nil || r.Home() != region):
 			return p, fmt.Errorf("%s hears the primary, so the home is not gone; 'holdfast switchover --region %s' loses nothing", c.Name, region)
 		case c.Report.Ballot == nil || c.Report.Ballot.Holds == 0:
 		case member.NonVoter || !c.Report.mayVote():
@@ -85,6 +85,10 @@ func PlanTakeover(region string, copies []Copy) (Plan, error) {
 		default:
 			p.Voters, p.Complete = append(p.Voters, c.Name), later(p.Complete, c.Report.Complete)
 		}
+	}
+	// One region's floors are odd and the other's even. So if both take over during one cut, one of them is the other's old home.
+	if odd := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Region > region }); odd != (p.Floor%2 == 1) {
+		p.Floor++
 	}
 	if p.Voters == nil {
 		p.Voters = reserves
@@ -102,6 +106,7 @@ func (p Plan) Change(r *Record) bool {
 	}
 	r.Takeover = Takeover{Floor: p.Floor, Former: r.Takeover.Of(r.Epoch)}
 	r.Claimed, r.Claimant, r.Ticket, r.Voters, r.Next, r.Move = p.Floor, "", 0, p.Voters, nil, Move{}
+	r.Relieved = nil
 	return true
 }
 

@@ -219,3 +219,23 @@ func TestPromisesHoldThroughATakeover(t *testing.T) {
 func (w *world) isHomeToItself(region string) bool {
 	return slices.ContainsFunc(w.region(region), func(h *host) bool { return h.node != nil && h.node.Snapshot().Record.Home() == region })
 }
+
+// The cut falls within a move's last write, so each region takes the other for the home.
+func TestOfTwoTakeoversOneOutranksTheOther(t *testing.T) {
+	w, before := movedUnheard(t, 2)
+	taken := map[string]cluster.Record{}
+	for region, known := range map[string]cluster.Record{"east": before, "west": w.record} {
+		var copies []cluster.Copy
+		for _, h := range w.region(region) {
+			copies = append(copies, cluster.Copy{Name: h.member.Name, Record: known, Promised: known.Claimed, Report: h.node.Snapshot().Self})
+		}
+		plan, err := cluster.PlanTakeover(region, copies)
+		if err != nil {
+			t.Fatal(err)
+		}
+		taken[region], _ = known.Apply(plan.Change)
+	}
+	if east, west := taken["east"].Takeover, taken["west"].Takeover; east.Floor == west.Floor {
+		t.Errorf("both regions would open the same epochs, after %+v and %+v", east, west)
+	}
+}

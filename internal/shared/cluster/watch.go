@@ -150,7 +150,8 @@ func (n *Node) onPoll(from string, poll *Poll, current bool) {
 		n.suspect(poll.Reason) // the leader itself has given up
 		n.watch.prefer, n.watch.over = poll.Prefer, true
 	}
-	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: n.watch.reason != "", Ballot: n.ballot(), Adopt: n.cfg.Adopt || n.server.settled.Adopted}})
+	agree := n.watch.reason != "" && !n.record.Far(n.name()) // a sender that counts on a far node may have missed a move
+	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: agree, Ballot: n.ballot(), Adopt: n.cfg.Adopt || n.server.settled.Adopted}})
 }
 
 func (n *Node) onOpinion(from string, opinion *Opinion) {
