@@ -56,6 +56,19 @@ Proxies end their sessions by the path for another cluster: the control client a
 
 Found by reading: the primary's change of voters checked only the record's version, and an agent's store can hear of a takeover before its rules do. Each change of the rules is now bound to the takeover that it was made under.
 
+## Three holes that were found by reading
+
+| Hole | Reproduced | The rule |
+|---|---|---|
+| The old home's etcd forgets the write that moved the home | In the simulation, by setting the store back as the link is cut. Both regions acknowledged commits | The record keeps the old voters (`Relieved`), and no primary has a lease until most of them report the new epoch. A node that knows itself to be far agrees to no election |
+| Both regions take over during one cut | From the records on each side of a move's last write. Both chose floor 103, so neither outranked the other | One region's floors are odd, and the other's even. The lower is an old home like any other |
+| A session outlives a takeover, if its worker dies before it hears | With real processes, by stopping the worker during the command | A checkpoint's login names its takeover. The session ends if the view has another |
+
+The first rule costs a move up to a heartbeat and a write to the new home's etcd, and widens the moment at which a cut stops both regions by as much. The waits above were measured without it.
+If the old voters never answer, `holdfast takeover` is allowed in the new home.
+
+The third leaves a founding as it was: a checkpoint still does not name its cluster.
+
 ## Reads
 
 Far standbys serve none. A proxy that knows no better would send a home client's read over the link whenever the cluster is idle, and a cut would then cost that client.
@@ -70,6 +83,7 @@ PostgreSQL's `flush_lag` was no use: it vanishes with the connection, which is w
 
 The simulation has the link, both stores, moves and takeovers. It ran 2,500 schedules of each of three kinds: two regions, moves, and takeovers. It has one store for a move, so the hand-over between two etcds is tested only with real ones.
 One takeover schedule failed, and the check was at fault. It asked for the region's longest log, whose tail an unfinished move had rightly dropped. It now asks for every acknowledged commit that had arrived.
+That alone would miss a commit that had arrived and was acknowledged later, so the printed position must also be no less than any voter's, by epoch first. Nothing checks the printed time.
 The random schedules missed the removal of four of five guards that were tried, so each of those has a scenario of its own.
 
 One run by hand each, on one host, covered these: a region added to a running cluster, a region that comes back empty before and after a takeover, a failover slot, an unlogged table and `ALTER SYSTEM` through a move, and an archive through a takeover.
@@ -82,8 +96,5 @@ One run by hand each, on one host, covered these: a region added to a running cl
 | A rewind or a copy across the link takes up to 50 s even for a tiny database | `matchFiles` spends a round trip on each file, on four connections. The queries should be pipelined. All far nodes do it at once, so the region has no copy meanwhile. One should go first, and be the others' source |
 | Nobody else has checked a record of clients | `experiments/regions` checks only lost and doubled writes, fresh reads and one setting, with 16 sessions. The drill has no regions |
 | Far standbys serve no reads | It needs each proxy's region, and a frontier that lists only that region's replicas |
-| The write that moves the home could be forgotten | By reading: it takes an old disk on one of the old home's etcd members, a second that was away, a third whose agent never learnt of the write, and a cut link. The old voters would then elect beside the new ones. The new home should serve only once a majority of the old voters' agents have the record |
-| A session can outlive a takeover | By reading: if its proxy's worker dies, and the first view of the next is the new home's. A checkpoint does not name its cluster |
-| Two takeovers during one cut, one in each region | Possible only if the cut fell within a move's last write, when each region takes the other for the home. Nothing but the manual prevents it |
 | A far proxy's clients can get 53300 after a cut of a few seconds | Seen in four of the six moves that were cut so. Not looked into |
 | Not tried | Your own etcd, PostgreSQL 15, a restore from the archive after a takeover, subscriptions, the status page in a browser, and a round trip above 80 ms. The chart has no regions |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -110,7 +111,12 @@ func TestTheFarRegionTakesOver(t *testing.T) {
 		}
 		return nil
 	})
+	// The second proxy's worker never hears of it, and the next knows nothing else.
+	worker, err := os.FindProcess(local.WorkerPIDs(c.ConfigPath("proxy2"))[0])
+	testkit.Must(t, err)
+	testkit.Must(t, worker.Signal(syscall.SIGSTOP))
 	output, code := run(t, accept...)
+	_ = worker.Kill() // its keeper may have been quicker
 	kept := regexp.MustCompile(`up to (\S+) on timeline (\d+)`).FindStringSubmatch(output)
 	if code != 0 || kept == nil {
 		t.Fatal(output)

@@ -7,14 +7,18 @@ import "holdfast/internal/proxy/relay/failure"
 func (r *Relay) leaveCluster() {
 	r.log.Warn("the cluster has been founded again, so all sessions end", "sessions", r.Clients())
 	for _, s := range r.sessions {
-		if s.mayHaveCommitted() {
-			s.end(failure.CommitUnknown)
-		} else {
-			s.end(failure.OtherCluster)
-		}
+		s.leaveCluster(s.mayHaveCommitted())
 	}
 	for _, b := range snapshot(r.backends) {
 		b.retire()
 		b.abort()
+	}
+}
+
+func (s *Session) leaveCluster(inDoubt bool) {
+	if inDoubt {
+		s.end(failure.CommitUnknown)
+	} else {
+		s.end(failure.OtherCluster)
 	}
 }

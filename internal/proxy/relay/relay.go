@@ -227,7 +227,10 @@ func (r *Relay) SetView(v control.View) {
 	if v.Epoch != r.view.Epoch {
 		r.readAllWithheld()
 	}
-	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster
+	if v.Epoch == 0 {
+		v.Takeover = r.view.Takeover
+	}
+	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster || v.Takeover != r.view.Takeover && r.Clients() > 0
 	if otherCluster {
 		r.leaveCluster()
 	}
@@ -240,6 +243,15 @@ func (r *Relay) SetView(v control.View) {
 	r.rounds.Follow(agents{r}, &r.view)
 	r.claimPIDs()
 	r.openGate()
+}
+
+// sharesTakeover reports whether a session that has just come follows the same takeover as the view.
+// Until there is a view the first session stands in for it, and SetView compares.
+func (r *Relay) sharesTakeover(takeover uint64) bool {
+	if r.view.Epoch == 0 && r.Clients() == 1 {
+		r.view.Takeover = takeover
+	}
+	return takeover == r.view.Takeover
 }
 
 // enterEpoch gives up everything that came from the old primary's history.

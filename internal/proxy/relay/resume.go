@@ -43,6 +43,12 @@ func (r *Relay) TakeOver(in *takeover.Inherited, outdated *effects.Analyzer, att
 	w.lost = block.Inherited(&w.Client, h.Lost, h.Untold, h.FailedBefore)
 	waiting := s.park(flow.ForVerdict)
 	h.Await(waiting.valid)
+	if !r.sharesTakeover(in.Takeover) {
+		s.kept = nil // its next checkpoint would name this view's
+		catchUp()
+		s.leaveCluster(h.MayCommit() || h.PartlyDone)
+		return nil
+	}
 	catchUp()
 	if !s.closed {
 		if h.Adopt(&w.clock, w.unread(), r.now, r.limits(), r.world); h.Cancelled && w.clock.Began() != 0 {

@@ -27,7 +27,7 @@ type Keepable = takeover.Keepable
 // keeping is the relay's part.
 type keeping struct {
 	arena   *checkpoint.Arena // nil if no session is kept
-	logins  takeover.Logins[*class]
+	logins  takeover.Logins[loginKey]
 	scratch []byte
 	retryAt time.Duration // see keepAgain
 	early   cancels.Early
@@ -53,14 +53,22 @@ func (c *keptClocks) Clock() time.Time {
 type Login = takeover.Login
 
 // kept is a session's part.
-type kept = takeover.Kept[*class, *Backend]
+type kept = takeover.Kept[loginKey, *Backend]
+
+// loginKey gives a class another note after a region's takeover, so that no checkpoint from before it passes for a later one.
+type loginKey struct {
+	*class
+	takeover uint64
+}
 
 // KeepIn has sessions kept from now on. encode gives what Inherit's decode takes.
 func (r *Relay) KeepIn(arena *checkpoint.Arena, encode func(Login) []byte) {
-	stamp := func(c *class) (takeover.Stamp, bool) {
-		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault}, c.sessions != 0
+	stamp := func(c loginKey) (takeover.Stamp, bool) {
+		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault}, c.sessions != 0 && c.takeover == r.view.Takeover
 	}
-	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c *class) []byte { return encode(Login{Who: c.Identity, SnapshotDefault: c.snapshotDefault}) })}
+	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c loginKey) []byte {
+		return encode(Login{Who: c.Identity, SnapshotDefault: c.snapshotDefault, Takeover: c.takeover})
+	})}
 }
 
 // SaveLogins brings the classes' notes up to date. It is told of credentials that have changed within.
@@ -74,7 +82,7 @@ func (s *Session) startKeeping() {
 		return
 	}
 	if slot := link.Keep(); slot != nil {
-		s.kept = takeover.Keep[*class, *Backend](link, slot, s.key, s.address, r.world.Clock().Add(s.since-r.now))
+		s.kept = takeover.Keep[loginKey, *Backend](link, slot, s.key, s.address, r.world.Clock().Add(s.since-r.now))
 		s.saveValues()
 	}
 }
@@ -144,7 +152,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	}
 	k.NoteIdleness(&p, s.readyAt, !s.request.UnderWay() && (w == nil || len(w.unread()) == 0), (*keptClocks)(s.r))
 	k.SaveInput(&p, in)
-	k.BelongsTo(s.class, &s.r.keeping.logins)
+	k.BelongsTo(loginKey{s.class, s.r.view.Takeover}, &s.r.keeping.logins)
 	head := takeover.Head{Inherited: s.inherited, Unheard: s.unheard}
 	if v := &s.r.visibility; !v.ShowsEnough(&s.seen) {
 		head.Seen, head.Primary = v.Seen(&s.seen), v.Primary()

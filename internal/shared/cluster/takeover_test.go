@@ -13,7 +13,8 @@ import (
 type oldHome struct {
 	record  cluster.Record
 	floor   uint64
-	arrived []commit // the acknowledged ones that some voter of the takeover had
+	arrived []commit         // the acknowledged ones that some voter of the takeover had
+	longest cluster.Position // of their logs. Its epoch counts first, since a move that was under way may yet drop a tail
 	served  bool
 }
 
@@ -51,7 +52,8 @@ func (w *world) takeOver(region string) error {
 	w.old.arrived = slices.DeleteFunc(slices.Clone(w.acknowledged), func(c commit) bool {
 		return !slices.ContainsFunc(plan.Voters, func(name string) bool { return w.host(name).has(c) })
 	})
-	w.record = plan.Record
+	best := slices.MaxFunc(plan.Voters, func(a, b string) int { return w.host(a).position().Compare(w.host(b).position()) })
+	w.old.longest, w.record = w.host(best).position(), plan.Record
 	w.change(plan.Change)
 	return nil
 }
@@ -63,6 +65,9 @@ func (w *world) checkTakeover(h *host) {
 	}
 	if slices.ContainsFunc(w.old.arrived, func(c commit) bool { return !h.has(c) }) {
 		w.violate("%s has taken over without a commit that had reached its region", h.member.Name)
+	}
+	if kept := w.record.Takeover.Kept; kept.Compare(w.old.longest) < 0 {
+		w.violate("%s has kept the log up to %s, and its region had it up to %s", h.member.Name, kept, w.old.longest)
 	}
 	w.old.served = true
 	w.acknowledged = slices.DeleteFunc(w.acknowledged, func(c commit) bool {

@@ -14,6 +14,7 @@ import (
 type Login struct {
 	Who             login.Identity
 	SnapshotDefault bool
+	Takeover        uint64 // see control.View
 }
 
 // Moving is a session on its way to another relay.
