@@ -42,7 +42,7 @@ var valueRules = []mutation{
 	{"proxy/generated/insert.go", `== "excluded" &&`, `== "" &&`, byFailover + "an_upsert_uses"},
 	{"proxy/generated/insert.go", "return !in.table.Triggered()\n", "return true\n", byFailover + "an_upsert's_trigger"},
 	{"proxy/generated/insert.go", "case in.table.MayReplace(name), ", "case ", byFailover + "a_trigger_replaces"},
-	{"proxy/generated/insert.go", "in.query == nil && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
+	{"proxy/generated/insert.go", "(in.query == nil || s.inFrom) && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
 	{"proxy/generated/tree.go", "'one row too many'", "null", byFailover + "a_trigger_sends"},
 	{"proxy/generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
 	{"proxy/generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
