@@ -89,3 +89,19 @@ Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three t
 
 Commits 0aaa660 and 374adea never reached this history, and their code is gone.
 Two tests failed there once each, for unknown reasons: `TestTheBudgetHoldsInPgStatActivity`, with 13 backends of 12 as a proxy thawed, and `TestRandomProgramsWhileBackendsChangeHands` on 18 with seed 70.
+
+## The checker on commits 1e189d2f and b9a77af0
+
+It ran on three nodes and on seven, through 19 faults and about 19,000 acknowledged writes, while other work kept the load of 32 cores at 90 to 210. No write was lost and no read was stale. Both runs failed, and starvation is likely but not shown.
+
+| Violation | Three nodes | Seven |
+|---|---|---|
+| A request over 10 s | 41 | 1,227 |
+| Refused early, at 8.6 to 8.8 s in the samples | 0 | 283 |
+| 40001 for an unanswered write, when a keeper and then its worker were killed | 6 | 0 |
+| 55P03 for a plain read, with no known holder of the lock | 1 | 1 |
+| A small cursor lost, as the keeper ended a worker that was runnable | 0 | 2 |
+| A cancel lost; a block ended by a drain | 0 | 1 each |
+
+It has to be repeated on idle cores. Its runs with cut links gave no verdict, since it reads the nodes directly and they no longer admit that.
+Its setup also stalled a worker, by a search of a long Query for each of its statements (`long_script_stalls_the_proxy`, fixed). That may be what stalled the loop ahead of a starved proxy's 08007 too.
