@@ -62,3 +62,6 @@ With the plain mix, proxies hear of the winner after 75 to 95 ms, have a lease a
 **The `app` mix is far from 20,000.** At 8,000 it takes 2.6 ms of CPU an operation in all, so 32 cores could carry about 12,000. It stops sooner, with 170 to 190 of the primary's backends held.
 With 40,000 sessions nearly every statement is its session's first use, so an operation is 2.5 requests. It brings 15 settings, and one in four finds that its backend has had an invalidation.
 On `orm` the four proxies' threads are full at about 4,500. In a profile on busy cores, the sweep over waiting sessions took 10% to 17% of an overloaded proxy, and working out footprints 9% to 13%. Neither has been changed.
+
+[Commit ec23977a beside ea48181](../docs/performance.md#a-crash-under-40000-sessions) meets 0.5 s in five crashes of five with the cores apart, and in none with them shared on a host that withheld 4%.
+A silent host costs 1.9 to 2.3 s against the aim of 1.3: other work may run at 1.3 to 1.45 s, and a second of backlog then takes as long again to clear.
