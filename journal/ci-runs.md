@@ -127,3 +127,8 @@ A terminated write ran again, [in the 13 s that were forgiven after a promotion]
 PDO's held cursor got `rows_changed` in a cluster that was seconds old. To excuse the commits that the cursor did not see, the new primary needs a horizon from before they began.
 A standby's agent asked for one only once a second while its server was starting. Of 18 runs with the horizons logged, none failed, but in 7 the first came after the test's schema had been made.
 The failed run's logs were not kept, so that cause is inferred. The agent now asks as soon as it finds the standby streaming.
+
+## Commit ec23977a
+
+It passed on an idle machine in 36 minutes, of which the last stage took 18. That stage has grown by the cases and tests of regions, logins, generated values and reads within blocks.
+A run of a742a46c beside a load of 100 to 170 passed its first three stages, and was stopped in the last. That stage alone, on b9a77af0, found memory that the forecast kept uncharged, and a mutant that no longer applied.
