@@ -66,3 +66,8 @@ The old build lost more to its host in each run, so that shows no loss, and does
 On the fleet, half the rate overloads the primary's line just the same, so the limit here is under 4,500 writes a second.
 
 A wrong guess: 25 s would do for 40,000 logins. They took 30 s, so five of six load generators gave up, and the light run above is what the sixth did.
+
+## The question again
+
+Since that run, reads need fewer requests to the primary's agent, backends are held for fewer trips, and a follower no longer sleeps in a failover. On one machine a crash at 20,000 a second now costs under 0.5 s.
+One machine has no round trips, and cannot offer 60,000 a second. So, on the same fleet with 5 GB: what rate does it carry, what binds there, and what does a crash at 70% of that rate cost?
