@@ -29,7 +29,8 @@ With --rehearse, on any node of the running cluster, it upgrades a copy and dele
 
 For the upgrade itself, stop the proxies and then the agents, the primary's last, and
 run it on the primary's host. It says what to do on the other hosts. It works on a copy,
-so it needs room for one, and leaves the old database whole. --undo brings that back.`,
+so it needs room for one, and leaves the old database whole. --undo brings that back.
+If it is interrupted, run it again, or start the agents.`,
 		setup: setupPGUpgrade,
 	})
 }
@@ -79,6 +80,20 @@ func setupPGUpgrade(flags *flag.FlagSet) func(context.Context, []string) error {
 		if err != nil {
 			return err
 		}
+		if !*rehearse {
+			if err := major.Mend(node); err != nil {
+				return err
+			}
+			// The last run may have been cut before it could say so.
+			switch last, wasPrimary, done := major.Awaiting(node); {
+			case done && wasPrimary && *timeline == 0:
+				sayUpgraded(f, bin, last)
+				return nil
+			case done && !wasPrimary && *timeline >= last:
+				sayEmptied(bin)
+				return nil
+			}
+		}
 		upgrade, err := major.New(node, bin, os.Stderr)
 		if err != nil {
 			return err
@@ -91,7 +106,7 @@ func setupPGUpgrade(flags *flag.FlagSet) func(context.Context, []string) error {
 			}
 		case *timeline != 0:
 			if err = upgrade.Standby(ctx, *timeline); err == nil {
-				fmt.Printf("This node will copy the upgraded primary. Set agent.pg_bin = %q before its agent starts.\n", bin)
+				sayEmptied(bin)
 			}
 		default:
 			err = upgradePrimary(ctx, f, upgrade, bin)
@@ -110,9 +125,17 @@ func upgradePrimary(ctx context.Context, f *config.File, upgrade *major.Upgrade,
 		return errors.New("an agent of the cluster is running; stop them all first")
 	}
 	timeline, err := upgrade.Primary(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		sayUpgraded(f, bin, timeline)
 	}
+	return err
+}
+
+func sayEmptied(bin string) {
+	fmt.Printf("This node will copy the upgraded primary. Set agent.pg_bin = %q before its agent starts.\n", bin)
+}
+
+func sayUpgraded(f *config.File, bin string, timeline uint64) {
 	etcd := ""
 	if len(f.Etcd.Endpoints) > 0 {
 		etcd = " and give etcd.cluster a new name"
@@ -124,5 +147,4 @@ func upgradePrimary(ctx context.Context, f *config.File, upgrade *major.Upgrade,
   4. Run vacuumdb --all --analyze-in-stages, and take a base backup.
 Until you delete the folders named *.before-upgrade, --undo brings the old cluster back.
 `, bin, timeline, etcd)
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/major"
 	"holdfast/internal/agent/store"
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
@@ -95,6 +96,9 @@ func New(cfg Config, log *slog.Logger) (a *Agent, err error) {
 }
 
 func (a *Agent) prepare() (err error) {
+	if err := major.Mend(engine.Options{Dir: filepath.Clean(a.cfg.Dir), DataDir: filepath.Clean(a.cfg.DataDir)}); err != nil {
+		return err
+	}
 	if a.saved, err = a.loadState(); err != nil {
 		return err
 	}

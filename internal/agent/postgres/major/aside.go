@@ -19,77 +19,112 @@ const (
 	undoneSuffix = ".undone"
 	keptState    = "state" + keptSuffix
 	undoneState  = "state" + undoneSuffix
-	// whole is made in keptState once all is there. From then on, the rest of the directory is the new cluster's.
-	whole = "whole"
+	// movingState is keptState's name while files are moved in or out. Once it has the other, the rest of the directory is the new cluster's.
+	movingState = "moving" + keptSuffix
 )
 
-// setAside leaves a node with only the upgraded database, or with nothing if that is "". After a failure or a crash, Undo mends it.
+// setAside leaves a node with only the upgraded database, or with nothing if that is "".
 func setAside(node engine.Options, upgraded string) error {
-	kept := filepath.Join(node.Dir, keptState)
-	err := moveState(node, node.Dir, kept)
-	if err == nil {
-		err = os.Rename(node.DataDir, node.DataDir+keptSuffix)
-	}
-	if syscall.Sync(); err == nil {
-		err = os.Mkdir(filepath.Join(kept, whole), 0o700)
-	}
-	if err == nil && upgraded != "" {
-		err = os.Rename(upgraded, node.DataDir)
-	}
-	if syscall.Sync(); err != nil {
-		return errors.Join(err, Undo(node))
+	for _, step := range asideSteps(node, upgraded) {
+		if err := step(); err != nil {
+			return errors.Join(err, Mend(node))
+		}
+		syscall.Sync()
 	}
 	return nil
+}
+
+// asideSteps have no effect until the last is done: see Mend.
+func asideSteps(node engine.Options, upgraded string) []func() error {
+	moving := filepath.Join(node.Dir, movingState)
+	steps := []func() error{
+		func() error { return moveState(node, node.Dir, moving) },
+		func() error { return os.Rename(node.DataDir, node.DataDir+keptSuffix) },
+	}
+	if upgraded != "" {
+		steps = append(steps, func() error { return os.Rename(upgraded, node.DataDir) })
+	}
+	return append(steps, func() error { return os.Rename(moving, filepath.Join(node.Dir, keptState)) })
+}
+
+// Mend puts back the old cluster's files if a run was cut while it moved them. It comes first for whoever locks
+// the node's directory, so a database that stands in the old one's place meanwhile has never had a server.
+func Mend(node engine.Options) error {
+	moving, keptData := filepath.Join(node.Dir, movingState), node.DataDir+keptSuffix
+	if !pgnode.Exists(moving) {
+		return nil
+	}
+	defer syscall.Sync()
+	if pgnode.Exists(keptData) {
+		if pgnode.Exists(node.DataDir) {
+			if err := errors.Join(os.RemoveAll(node.DataDir+workSuffix), os.Rename(node.DataDir, node.DataDir+workSuffix)); err != nil {
+				return err
+			}
+		}
+		if err := os.Rename(keptData, node.DataDir); err != nil {
+			return err
+		}
+	}
+	if err := moveState(node, moving, node.Dir); err != nil {
+		return err
+	}
+	return os.Remove(moving)
+}
+
+// Awaiting reports whether a run has succeeded and no agent has started since. It gives the old cluster's last timeline.
+func Awaiting(node engine.Options) (timeline uint64, wasPrimary, is bool) {
+	state, err := stateIn(node, node.Dir)
+	is = err == nil && len(state) == 0 && pgnode.Exists(filepath.Join(node.Dir, keptState)) && pgnode.Exists(node.DataDir+keptSuffix)
+	return lastTimeline(node.DataDir + keptSuffix), pgnode.Exists(node.DataDir), is
 }
 
 // Undo brings the old cluster's files back, and keeps the new one's beside them. It can be run again if it is interrupted.
 func Undo(node engine.Options) error {
 	kept, keptData := filepath.Join(node.Dir, keptState), node.DataDir+keptSuffix
-	if !pgnode.Exists(kept) {
+	moving := filepath.Join(node.Dir, movingState)
+	switch {
+	case pgnode.Exists(moving):
+		return Mend(node)
+	case !pgnode.Exists(kept):
 		return fmt.Errorf("there is no %s, so no upgrade to undo", kept)
+	case !pgnode.Exists(keptData):
+		return fmt.Errorf("the old database, %s, is gone", keptData)
 	}
-	if pgnode.Exists(filepath.Join(kept, whole)) {
-		if !pgnode.Exists(keptData) {
-			return fmt.Errorf("the old database, %s, is gone", keptData)
-		}
-		if pgnode.Exists(node.DataDir) {
-			if err := os.Rename(node.DataDir, node.DataDir+undoneSuffix); err != nil {
-				return fmt.Errorf("%w; delete what an earlier --undo has kept", err)
-			}
-		}
-		if err := moveState(node, node.Dir, filepath.Join(node.Dir, undoneState)); err != nil {
+	if pgnode.Exists(node.DataDir) {
+		if err := os.Rename(node.DataDir, node.DataDir+undoneSuffix); err != nil {
 			return fmt.Errorf("%w; delete what an earlier --undo has kept", err)
 		}
-		syscall.Sync()
-		if err := os.Remove(filepath.Join(kept, whole)); err != nil {
-			return err
-		}
 	}
-	if pgnode.Exists(keptData) {
-		if err := os.Rename(keptData, node.DataDir); err != nil {
-			return err
-		}
+	if err := moveState(node, node.Dir, filepath.Join(node.Dir, undoneState)); err != nil {
+		return fmt.Errorf("%w; delete what an earlier --undo has kept", err)
 	}
-	defer syscall.Sync()
-	if err := moveState(node, kept, node.Dir); err != nil {
+	syscall.Sync()
+	if err := os.Rename(kept, moving); err != nil {
 		return err
 	}
-	return os.Remove(kept)
+	return Mend(node)
 }
 
-// moveState moves all that is not a data directory, or set aside already.
+// stateIn names all that is not a data directory, or set aside already.
+func stateIn(node engine.Options, dir string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		path := filepath.Join(dir, e.Name())
+		isData := strings.HasPrefix(node.DataDir+"/", path+"/") || path == node.DataDir+workSuffix
+		if !isData && !strings.HasSuffix(path, keptSuffix) && !strings.HasSuffix(path, undoneSuffix) && e.Name() != "lost+found" {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
 func moveState(node engine.Options, from, to string) error {
-	entries, err := os.ReadDir(from)
+	names, err := stateIn(node, from)
 	if err = errors.Join(err, os.MkdirAll(to, 0o700)); err != nil {
 		return err
 	}
-	for _, e := range entries {
-		path := filepath.Join(from, e.Name())
-		isData := strings.HasPrefix(node.DataDir+"/", path+"/") || path == node.DataDir+workSuffix
-		if isData || strings.HasSuffix(path, keptSuffix) || strings.HasSuffix(path, undoneSuffix) || e.Name() == "lost+found" {
-			continue
-		}
-		if err := os.Rename(path, filepath.Join(to, e.Name())); err != nil {
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/jackc/pgx/v5"
 
@@ -182,12 +183,27 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec
 		return err
 	}
 	u.say("recovering the copy")
-	found, err := u.examine(ctx, old, sockets)
+	const week = "604800" // seconds
+	if err := u.run(u.old.Command(ctx, "pg_ctl", "start", "-D", old, "-l", filepath.Join(u.work, "old.log"), "-t", week)); err != nil {
+		return err
+	}
+	login, err := u.login(sockets)
+	if err != nil {
+		return err
+	}
+	found, err := examine(ctx, login)
 	if err != nil {
 		return err
 	}
 	u.say("checking it against PostgreSQL %d", u.new.Version)
 	if err := u.run(u.new.Command(ctx, "initdb", append(found.initdb(u.new.Version), "-D", result)...)); err != nil {
+		return err
+	}
+	if err := u.matchColumnVersions(ctx, login, result); err != nil {
+		return err
+	}
+	// An agent stops its server as a crash would, and pg_upgrade wants it stopped cleanly.
+	if err := u.run(u.old.Command(ctx, "pg_ctl", "stop", "-D", old, "-t", week)); err != nil {
 		return err
 	}
 	// The new server runs under the old one's settings from the start, so that one which it does not know stops it here.
@@ -214,15 +230,21 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec
 	return u.copySettings(ctx, result)
 }
 
-// run keeps the end of a program's output for the error.
 func (u *Upgrade) run(cmd *exec.Cmd) error {
-	cmd.Dir = u.work
+	_, err := u.output(cmd)
+	return err
+}
+
+// output puts the end of it in the error. The program dies with the command, or it would work on the next run's files.
+func (u *Upgrade) output(cmd *exec.Cmd) ([]byte, error) {
+	cmd.Dir, cmd.SysProcAttr = u.work, cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-		return fmt.Errorf("%s: %w\n%s", filepath.Base(cmd.Path), err, strings.Join(lines[max(0, len(lines)-20):], "\n"))
+		return nil, fmt.Errorf("%s: %w\n%s", filepath.Base(cmd.Path), err, strings.Join(lines[max(0, len(lines)-20):], "\n"))
 	}
-	return nil
+	return output, nil
 }
 
 // isolate gives a data directory the node's settings, but keeps its server from the archive, the publishers, the network and the old files.
@@ -285,18 +307,22 @@ func (o origin) initdb(release int) []string {
 	return args
 }
 
-// examine starts the copy, which an agent has stopped as a crash would, and stops it cleanly.
-func (u *Upgrade) examine(ctx context.Context, data, sockets string) (o origin, err error) {
-	const week = "604800" // seconds
-	if err := u.run(u.old.Command(ctx, "pg_ctl", "start", "-D", data, "-l", filepath.Join(u.work, "old.log"), "-t", week)); err != nil {
-		return o, err
-	}
+// login is for the server on the copy.
+func (u *Upgrade) login(sockets string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig("postgres://" + engine.AgentRole + "@/postgres?port=50432&host=" + url.QueryEscape(sockets))
-	if err == nil {
-		err = pgnode.Once(ctx, pgservices.Harden(config), `select pg_get_userbyid(10)::text, pg_encoding_to_char(encoding)::text, datcollate::text, datctype::text,
-			(select coalesce(string_agg(slot_name, ', '), '') from pg_replication_slots where slot_type = 'logical'),
-			bytes_per_wal_segment / 1048576, data_page_checksum_version > 0 from pg_database, pg_control_init() where datname = 'template0'`,
-			&o.superuser, &o.encoding, &o.collate, &o.ctype, &o.logicalSlots, &o.segmentMB, &o.checksums)
+	if err != nil {
+		return nil, err
 	}
-	return o, cmp.Or(err, u.run(u.old.Command(ctx, "pg_ctl", "stop", "-D", data, "-t", week)))
+	if config = pgservices.Harden(config); u.old.Version >= pgservices.FirstWithLoginTriggers {
+		pgservices.HardenRecent(config)
+	}
+	return config, nil
+}
+
+func examine(ctx context.Context, login *pgx.ConnConfig) (o origin, err error) {
+	err = pgnode.Once(ctx, login, `select pg_get_userbyid(10)::text, pg_encoding_to_char(encoding)::text, datcollate::text, datctype::text,
+		(select coalesce(string_agg(slot_name, ', '), '') from pg_replication_slots where slot_type = 'logical'),
+		bytes_per_wal_segment / 1048576, data_page_checksum_version > 0 from pg_database, pg_control_init() where datname = 'template0'`,
+		&o.superuser, &o.encoding, &o.collate, &o.ctype, &o.logicalSlots, &o.segmentMB, &o.checksums)
+	return o, err
 }
