@@ -62,12 +62,13 @@ Found by reading: the primary's change of voters checked only the record's versi
 |---|---|---|
 | The old home's etcd forgets the write that moved the home | In the simulation, by setting the store back as the link is cut. Both regions acknowledged commits | The record keeps the old voters (`Relieved`), and no primary has a lease until most of them report the new epoch. A node that knows itself to be far agrees to no election |
 | Both regions take over during one cut | From the records on each side of a move's last write. Both chose floor 103, so neither outranked the other | One region's floors are odd, and the other's even. The lower is an old home like any other |
-| A session outlives a takeover, if its worker dies before it hears | With real processes, by stopping the worker during the command | A checkpoint's login names its takeover. The session ends if the view has another |
+| A session outlives a takeover, if its worker dies before it hears | With real processes, by stopping the worker during the command | A checkpoint's login names its cluster, with the takeover. The session ends if the view has another |
 
 The first rule costs a move up to a heartbeat and a write to the new home's etcd, and widens the moment at which a cut stops both regions by as much. The waits above were measured without it.
 If the old voters never answer, `holdfast takeover` is allowed in the new home.
 
-The third leaves a founding as it was: a checkpoint still does not name its cluster.
+The third rule first named only the takeover, so a session still outlived a founding in the same way (`session_outlives_a_founding`). One name now covers both.
+A checkpoint of the last release has no name. It takes that of its next worker's first view, and its note is written again then, since an idle session is not.
 
 ## Reads
 

@@ -43,7 +43,7 @@ type savedLogin struct {
 	Credentials             login.PortableCredentials
 	Pass                    string
 	SnapshotDefault         bool
-	Takeover                uint64
+	Cluster                 string
 }
 
 // encodeGob is for values that it can encode. Unlike JSON, it leaves strings as the bytes that they are.
@@ -57,7 +57,7 @@ func encodeGob(value any) []byte {
 
 func encodeLogin(l relay.Login) []byte {
 	w := warrantOf(l.Who)
-	return encodeGob(savedLogin{l.Who.User, l.Who.Database, l.Who.Profile, l.Who.Outset, w.Portable(), w.pass.Load().text, l.SnapshotDefault, l.Takeover})
+	return encodeGob(savedLogin{l.Who.User, l.Who.Database, l.Who.Profile, l.Who.Outset, w.Portable(), w.pass.Load().text, l.SnapshotDefault, l.Cluster})
 }
 
 func (a *arrivals) login(from *checkpoint.Source, cell uint32) (relay.Login, error) {
@@ -74,7 +74,7 @@ func (a *arrivals) login(from *checkpoint.Source, cell uint32) (relay.Login, err
 	}
 	who := relay.Identity{User: saved.User, Database: saved.Database, Profile: saved.Profile, Outset: saved.Outset}
 	who.Credentials = newWarrant(saved.Credentials.Credentials(), saved.Pass, time.Time{})
-	a.logins[cell] = relay.Login{Who: who, SnapshotDefault: saved.SnapshotDefault, Takeover: saved.Takeover}
+	a.logins[cell] = relay.Login{Who: who, SnapshotDefault: saved.SnapshotDefault, Cluster: saved.Cluster}
 	return a.logins[cell], nil
 }
 

@@ -30,29 +30,30 @@ func TestSessionsEndWithTheirCluster(t *testing.T) {
 	w.want("replays", w.relay.counters.Replays, uint64(0))
 }
 
-func TestNoSessionOutlivesATakeoverByItsCheckpoint(t *testing.T) {
-	for _, code := range []string{failure.CodeAdminShutdown, failure.CodeOutcomeUnknown, ""} {
-		for _, viewFirst := range []bool{true, false} {
-			w := newAsyncSimulation(t)
-			w.view.Cluster, w.view.Takeover = "own", 102
-			w.relay.SetView(w.view)
-			c := w.newClient().keep()
-			if code == failure.CodeOutcomeUnknown {
-				w.quorumDelay = never
-				w.want("the answer", c.query(insertRow), noAnswer)
-			}
-			c.checkpoint()
-			c.inherit(func(*takeover.Inherited) {
-				if code != "" {
-					w.view.Takeover = 203
+func TestNoSessionOutlivesItsClusterByItsCheckpoint(t *testing.T) {
+	const former = "own+102"
+	for _, next := range []string{former, "own+203", "restored"} { // the same, a region's takeover, a founding
+		for _, code := range []string{failure.CodeAdminShutdown, failure.CodeOutcomeUnknown} {
+			for _, viewFirst := range []bool{true, false} {
+				w := newAsyncSimulation(t)
+				c := w.newClient().keep()
+				if code == failure.CodeOutcomeUnknown {
+					w.quorumDelay = never
+					w.want("the answer", c.query(insertRow), noAnswer)
 				}
-				if w.relay.view = (control.View{}); viewFirst { // as in a new worker
-					w.relay.SetView(w.view)
+				c.checkpoint()
+				w.view.Cluster = former // after the checkpoint, as for an earlier release's session
+				w.relay.SetView(w.view)
+				c.inherit(func(*takeover.Inherited) {
+					w.relay.view, w.relay.cluster = control.View{}, &takeover.Cluster{} // as in a new worker
+					if w.view.Cluster = next; viewFirst {
+						w.relay.SetView(w.view)
+					}
+				})
+				w.relay.SetView(w.view)
+				if told, ends := string(c.link.out), next != former; c.link.eof != ends || ends && !strings.Contains(told, "C"+code) {
+					t.Errorf("in %s, with the view first: %t; a client that would have FATAL %s in another cluster has %q", next, viewFirst, code, told)
 				}
-			})
-			w.relay.SetView(w.view)
-			if told := string(c.link.out); c.link.eof != (code != "") || code != "" && !strings.Contains(told, "C"+code) {
-				t.Errorf("the view came first: %t; a client that should have FATAL %q has %q", viewFirst, code, told)
 			}
 		}
 	}

@@ -188,6 +188,8 @@ type Relay struct {
 	sets    settings.Scratch
 	leaders []*Backend // for one round of followCommits
 
+	cluster *takeover.Cluster
+
 	counters oversight.Counters
 	traffic  control.Traffic
 	forecast forecast.Forecast
@@ -202,6 +204,7 @@ func New(cfg Config, world World, log *slog.Logger) *Relay {
 		classes:   map[login.Key]*class{},
 		databases: map[string]*database{},
 		hubs:      map[hubKey]*hub{},
+		cluster:   &takeover.Cluster{},
 		reported:  reported.Shared{},
 		own:       exchange.NewStatements(),
 		numbering: pids.New(), tokens: commit.NewTokens(),
@@ -227,12 +230,9 @@ func (r *Relay) SetView(v control.View) {
 	if v.Epoch != r.view.Epoch {
 		r.readAllWithheld()
 	}
-	if v.Epoch == 0 {
-		v.Takeover = r.view.Takeover
-	}
-	otherCluster := r.view.Cluster != "" && v.Cluster != r.view.Cluster || v.Takeover != r.view.Takeover && r.Clients() > 0
+	otherCluster := !r.meetCluster(v.Cluster)
 	if otherCluster {
-		r.leaveCluster()
+		r.leaveCluster(v.Cluster)
 	}
 	newEpoch := otherCluster || v.Epoch != r.view.Epoch
 	r.view = v
@@ -243,15 +243,6 @@ func (r *Relay) SetView(v control.View) {
 	r.rounds.Follow(agents{r}, &r.view)
 	r.claimPIDs()
 	r.openGate()
-}
-
-// sharesTakeover reports whether a session that has just come follows the same takeover as the view.
-// Until there is a view the first session stands in for it, and SetView compares.
-func (r *Relay) sharesTakeover(takeover uint64) bool {
-	if r.view.Epoch == 0 && r.Clients() == 1 {
-		r.view.Takeover = takeover
-	}
-	return takeover == r.view.Takeover
 }
 
 // enterEpoch gives up everything that came from the old primary's history.

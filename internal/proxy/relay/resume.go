@@ -43,7 +43,7 @@ func (r *Relay) TakeOver(in *takeover.Inherited, outdated *effects.Analyzer, att
 	w.lost = block.Inherited(&w.Client, h.Lost, h.Untold, h.FailedBefore)
 	waiting := s.park(flow.ForVerdict)
 	h.Await(waiting.valid)
-	if !r.sharesTakeover(in.Takeover) {
+	if !r.meetCluster(in.Cluster) {
 		s.kept = nil // its next checkpoint would name this view's
 		catchUp()
 		s.leaveCluster(h.MayCommit() || h.PartlyDone)

@@ -24,7 +24,7 @@ type keptClient struct {
 	memory []byte
 	slot   *checkpoint.Slot
 
-	takeover  uint64 // in the last note of its login
+	cluster   string // in the last note of its login
 	onArrival func() // sees a session that has been taken over, before it goes on
 }
 
@@ -46,7 +46,7 @@ var keptMemory = make([]byte, 12<<20)
 // keep is for one client at a time.
 func (c simpleClient) keep() *keptClient {
 	kept := &keptClient{simpleClient: c, memory: keptMemory, onArrival: func() {}}
-	c.w.relay.KeepIn(checkpoint.NewArena(kept.memory, func([]byte) {}), func(l Login) []byte { kept.takeover = l.Takeover; return nil })
+	c.w.relay.KeepIn(checkpoint.NewArena(kept.memory, func([]byte) {}), func(l Login) []byte { kept.cluster = l.Cluster; return nil })
 	c.s.client = outbox.To(keptLink{c.link, kept})
 	c.s.startKeeping()
 	return kept
@@ -63,7 +63,7 @@ func (c *keptClient) inherit(meanwhile ...func(*takeover.Inherited)) simpleClien
 	saved, err := source.Read(c.slot.Cell())
 	testkit.Must(t, err)
 	analyzer := old.class.db.Analyzer()
-	in, farewell, _ := takeover.Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity, Takeover: c.takeover}, nil })
+	in, farewell, _ := takeover.Inherit(saved.Record, saved, session.NewRestorer(analyzer), func(uint32) (Login, error) { return Login{Who: old.class.Identity, Cluster: c.cluster}, nil })
 	b := old.backend
 	if old.close(); b != nil {
 		b.retire()

@@ -55,19 +55,19 @@ type Login = takeover.Login
 // kept is a session's part.
 type kept = takeover.Kept[loginKey, *Backend]
 
-// loginKey gives a class another note after a region's takeover, so that no checkpoint from before it passes for a later one.
+// loginKey gives a class another note in another cluster, so that no checkpoint from the former passes for a later one.
 type loginKey struct {
 	*class
-	takeover uint64
+	cluster *takeover.Cluster
 }
 
 // KeepIn has sessions kept from now on. encode gives what Inherit's decode takes.
 func (r *Relay) KeepIn(arena *checkpoint.Arena, encode func(Login) []byte) {
 	stamp := func(c loginKey) (takeover.Stamp, bool) {
-		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault}, c.sessions != 0 && c.takeover == r.view.Takeover
+		return takeover.Stamp{Credentials: c.Credentials, SnapshotDefault: c.snapshotDefault, Cluster: c.cluster.Name()}, c.sessions != 0 && c.cluster == r.cluster
 	}
 	r.keeping = keeping{arena: arena, logins: takeover.NewLogins(arena, stamp, func(c loginKey) []byte {
-		return encode(Login{Who: c.Identity, SnapshotDefault: c.snapshotDefault, Takeover: c.takeover})
+		return encode(Login{Who: c.Identity, SnapshotDefault: c.snapshotDefault, Cluster: c.cluster.Name()})
 	})}
 }
 
@@ -152,7 +152,7 @@ func (s *Session) Checkpoint(record []byte) []byte {
 	}
 	k.NoteIdleness(&p, s.readyAt, !s.request.UnderWay() && (w == nil || len(w.unread()) == 0), (*keptClocks)(s.r))
 	k.SaveInput(&p, in)
-	k.BelongsTo(loginKey{s.class, s.r.view.Takeover}, &s.r.keeping.logins)
+	k.BelongsTo(loginKey{s.class, s.r.cluster}, &s.r.keeping.logins)
 	head := takeover.Head{Inherited: s.inherited, Unheard: s.unheard}
 	if v := &s.r.visibility; !v.ShowsEnough(&s.seen) {
 		head.Seen, head.Primary = v.Seen(&s.seen), v.Primary()

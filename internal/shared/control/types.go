@@ -31,7 +31,6 @@ type Node struct {
 // View is the cluster as a proxy needs to know it.
 type View struct {
 	Cluster  string // differs for another Update.Cluster or Update.Takeover
-	Takeover uint64 // as in an Update
 	Epoch    uint64 // the newest that has opened or is opening; within a cluster it never decreases
 	Primary  string // the primary of that epoch
 	Nodes    []Node

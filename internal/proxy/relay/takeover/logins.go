@@ -6,6 +6,7 @@ import "holdfast/internal/proxy/checkpoint"
 type Stamp struct {
 	Credentials     any
 	SnapshotDefault bool
+	Cluster         string
 }
 
 // Logins has a note for each class of sessions, with what those have in common. C is a handle on a class.

@@ -14,7 +14,7 @@ import (
 type Login struct {
 	Who             login.Identity
 	SnapshotDefault bool
-	Takeover        uint64 // see control.View
+	Cluster         string // its name
 }
 
 // Moving is a session on its way to another relay.

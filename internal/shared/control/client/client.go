@@ -194,7 +194,7 @@ func (c *Client) announce(u *control.Update) {
 		c.share.shown(c.view, c.share.drain != oldDrain)
 	}
 	view := c.view
-	if view.Takeover = c.takeover; c.takeover != 0 { // no session may go on from before it, any more than from another cluster
+	if c.takeover != 0 { // no session may go on from before it, any more than from another cluster
 		view.Cluster += takeoverMark + strconv.FormatUint(c.takeover, 10)
 	}
 	c.wakeUrgent()
