@@ -293,6 +293,9 @@ func (r *revision) finish() {
 		if u.Name != "" { // a body changes with its function
 			r.stamp(u.Name, u)
 		}
+		if u.ID.kind() == ofFunction && r.old.unit(u.ID) == u {
+			r.revised.functions = append(r.revised.functions, u.Name)
+		}
 		if u.OfRow || u.ID.kind() == ofType && (u.Callable || len(u.Nodes) > 0) || u.ID.kind() == ofRelation && u.node(u.ID.at(actRow)) != nil {
 			r.stamp(anyWord, u)
 		}

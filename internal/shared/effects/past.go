@@ -15,14 +15,16 @@ import (
 // revised is what a catalog has changed of the one before it.
 type revised struct {
 	names      []string // in order
+	functions  []string // those of them under which a function has been replaced or dropped
 	everything bool
 }
 
 // apart is what the catalog of one such analysis has to itself.
 type apart struct {
-	code    sync.Map // of *analysedCode, by *node
-	calls   []string // the functions that each statement is taken to call, beside its own
-	unknown bool     // each statement may also do anything
+	code   sync.Map // of *analysedCode, by *node
+	calls  []string // the functions that each statement is taken to call, beside its own
+	flags  Flags    // and what else it is taken to do
+	traits Traits
 }
 
 // Reached returns all that q rests on at present, in order. It must not be modified.
@@ -36,7 +38,7 @@ func (q *Query) Reached() []string {
 // Revises reports whether the change that led to a's catalog bears on those names, which are from Reached.
 func (a *Analyzer) Revises(reached []string) bool {
 	r := a.catalog.revised
-	return r.everything || isAmong(reached, sqltext.Hole) || slices.ContainsFunc(r.names, func(name string) bool { return isAmong(reached, name) })
+	return r.everything || isAmong(reached, sqltext.Hole) || Reaches(reached, r.names)
 }
 
 // Strays returns the functions among those names that this change has replaced, and that q does not reach.
@@ -60,7 +62,28 @@ func isAmong(sorted []string, name string) bool {
 func (a *Analyzer) Apart(calls ...string) *Analyzer { return a.with(&apart{calls: calls}) }
 
 // Unsure is Apart for a text that may have met definitions which are not known, and so may have done anything.
-func (a *Analyzer) Unsure() *Analyzer { return a.with(&apart{unknown: true}) }
+func (a *Analyzer) Unsure() *Analyzer { return a.with(&apart{flags: Unknown &^ OwnTransaction}) }
+
+// SetsKnown means that a statement may change any setting that the server lists, or that some code or text spells. Only Wary gives it.
+const SetsKnown = DefersQueryText << 1
+
+// Wary is Apart for one that may have run a definition that nobody has read. It is taken to have left all that can be read back from a backend.
+func (a *Analyzer) Wary() *Analyzer {
+	return a.with(&apart{flags: writes | Holds | Acquires | SessionLock | unseen | runsCode, traits: SetsKnown})
+}
+
+// Unannounced returns the functions that this change has replaced, other than by those changes.
+func (a *Analyzer) Unannounced(announced *Changes) []string {
+	if announced.All || a.Builtin() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(a.catalog.revised.functions), func(name string) bool { return isAmong(announced.Names, name) })
+}
+
+// Reaches reports whether one of the names is among those, which are from Reached.
+func Reaches(reached, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return isAmong(reached, name) })
+}
 
 func (a *Analyzer) with(own *apart) *Analyzer {
 	c, m := *a.catalog, &memory{created: time.Now()}
@@ -69,7 +92,7 @@ func (a *Analyzer) with(own *apart) *Analyzer {
 }
 
 // adds reports whether statements are taken to do more than their text says.
-func (p *apart) adds() bool { return p != nil && (p.unknown || len(p.calls) > 0) }
+func (p *apart) adds() bool { return p != nil && (p.flags != 0 || len(p.calls) > 0) }
 
 // addApart follows the walk of a statement.
 func (w *walker) addApart() {
@@ -77,9 +100,7 @@ func (w *walker) addApart() {
 	if !p.adds() || kind != Plain && kind != Prepare && kind != Execute {
 		return
 	}
-	if p.unknown {
-		w.Flags |= Unknown &^ OwnTransaction
-	}
+	w.Flags, w.Traits = w.Flags|p.flags, w.Traits|p.traits
 	for _, name := range p.calls {
 		w.useAll(w.catalog.named(name).functions)
 	}

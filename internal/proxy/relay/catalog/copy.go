@@ -168,6 +168,9 @@ func (db *Copy) fetch() {
 // Take replaces the catalog by one that the agent has sent.
 func (db *Copy) Take(a *effects.Analyzer, c control.Catalog) {
 	first, before := !db.loaded, db.analyzer
+	if !first && before.Version() != a.Version() {
+		db.past.add(a, &db.changing)
+	}
 	db.watched.secret = c.DDLSecret
 	if db.analyzer, db.loaded = a, true; !c.Whole {
 		c.Changing = c.Changing.Add(db.changing) // their ends may have been told to the old primary, or to nobody
@@ -178,8 +181,6 @@ func (db *Copy) Take(a *effects.Analyzer, c control.Catalog) {
 	}
 	if first {
 		db.replicas.Have, db.past, before = db.state(), past{}, nil
-	} else if before.Version() != a.Version() {
-		db.past.add(before)
 	}
 	db.users.Fetched(before, c)
 	db.all.proxy.AskFrontier() // the agent waits to hear the generation quoted

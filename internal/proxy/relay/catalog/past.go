@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"time"
 
 	"holdfast/internal/shared/effects"
@@ -14,22 +13,28 @@ const (
 	pruneEvery = time.Second
 )
 
-// past is the states before the present one.
+// state is one that a change has led to.
+type state struct {
+	*effects.Analyzer
+	unannounced []string // these functions may have had other definitions on the way, which the agent has not read
+}
+
+// past is the latest states, up to the present one.
 type past struct {
-	states    []*effects.Analyzer // the oldest first
-	forgotten effects.Version     // of the last that has been dropped
+	states    []state         // the oldest first
+	forgotten effects.Version // of the last that has been dropped
 	prunedAt  time.Duration
 }
 
-func (p *past) add(a *effects.Analyzer) {
-	if p.states = append(p.states, a); len(p.states) > mostPast {
+func (p *past) add(a *effects.Analyzer, announced *effects.Changes) {
+	if p.states = append(p.states, state{a, a.Unannounced(announced)}); len(p.states) > mostPast {
 		p.forget(p.states[0].Version())
 	}
 }
 
 func (p *past) forget(upTo effects.Version) {
 	for len(p.states) > 0 && p.states[0].Version() <= upTo {
-		p.forgotten, p.states[0], p.states = p.states[0].Version(), nil, p.states[1:]
+		p.forgotten, p.states[0], p.states = p.states[0].Version(), state{}, p.states[1:]
 	}
 }
 
@@ -41,14 +46,20 @@ func (db *Copy) prunePast() {
 	}
 }
 
-// Between returns an analyzer, for one use, for the first state after that version and before the present
-// that has changed one of those names, or nil. If states have been forgotten, it takes a text to do anything.
+// Between returns an analyzer, for one text, for the first state after that version that has changed one of those names.
+// It returns nil if the present analyzer will do. If states have been forgotten, it takes the text to do anything.
 func (db *Copy) Between(after effects.Version, reached []string) *effects.Analyzer {
 	if after < db.past.forgotten {
 		return db.analyzer.Unsure()
 	}
-	if i := slices.IndexFunc(db.past.states, func(a *effects.Analyzer) bool { return a.Version() > after && a.Revises(reached) }); i >= 0 {
-		return db.past.states[i].Apart()
+	for _, s := range db.past.states {
+		switch {
+		case s.Version() <= after:
+		case effects.Reaches(reached, s.unannounced):
+			return s.Wary()
+		case s.Version() != db.analyzer.Version() && s.Revises(reached):
+			return s.Apart()
+		}
 	}
 	return nil
 }

@@ -17,10 +17,10 @@ func TestATextIsJudgedByAStateThatHasBeenReplaced(t *testing.T) {
 	}
 	db, reached := &Copy{analyzer: first}, analyze(first).Reached()
 	change := func(f, other effects.Flags) {
-		db.past.add(db.analyzer)
 		if db.analyzer, err = db.analyzer.Update(define(f, other)); err != nil {
 			t.Fatal(err)
 		}
+		db.past.add(db.analyzer, &effects.Changes{All: true})
 		analyze(db.analyzer) // so the cache has the latest
 	}
 	change(0, effects.Writes)

@@ -170,7 +170,7 @@ func (r *Request) NoteBound(st *effects.Statement, bind []byte) {
 
 // MayDrawUnseen reports whether a statement may use a sequence that its analysis does not show.
 func (r *Request) MayDrawUnseen(st *effects.Statement) bool {
-	return st.Traits&effects.SetsUnnamed != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || r.Attached) && !effects.IsBare(st) && sight.Unseen(st, r.Redefined)
+	return st.Traits&(effects.SetsUnnamed|effects.SetsKnown) != 0 || (st.Flags&effects.Writes != 0 || st.RunsCode || r.Attached) && !effects.IsBare(st) && sight.Unseen(st, r.Redefined)
 }
 
 // maxReadBack is the most sequences that are read by name after one statement.

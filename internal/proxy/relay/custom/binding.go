@@ -10,7 +10,7 @@ import (
 
 // ChangesSettings reports whether a statement may change one beyond its transaction.
 func ChangesSettings(st *effects.Statement) bool {
-	return st.Flags&effects.Opaque != 0 || st.Splices || st.Traits&effects.SetsUnnamed != 0 ||
+	return st.Flags&effects.Opaque != 0 || st.Splices || st.Traits&(effects.SetsUnnamed|effects.SetsKnown) != 0 ||
 		slices.ContainsFunc(st.Sets, func(set effects.Setting) bool { return !set.Local })
 }
 

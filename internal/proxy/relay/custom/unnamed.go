@@ -211,6 +211,8 @@ func (c *Scope) NoteUnnamed(st *effects.Statement, bind []byte, hidden bool) (ca
 	}
 	if st.Traits&(effects.RunsStableC|effects.SetsUnnamed) != 0 {
 		reach = anySettings
+	} else if st.Traits&effects.SetsKnown != 0 {
+		reach = max(reach, speltSettings)
 	}
 	k.unnamedUnread = k.unnamedUnread || st.MaySeed()
 	_, earlier := c.askedNames()

@@ -373,6 +373,8 @@ func (s *server) executeOwn(text string, args [][]byte) bool {
 		s.row(row...)
 	case probe.Assigned:
 		s.row(s.assigned(strings.Fields(string(args[0]))))
+	case probe.Made:
+		s.row(s.made(strings.Fields(string(args[0]))))
 	case probe.Roles:
 		s.row(someRole, someRole)
 	case probe.TakeRole:
@@ -423,6 +425,18 @@ func (s *server) assigned(asked []string) (list []byte) {
 		}
 	}
 	return list
+}
+
+// made answers probe.Made.
+func (s *server) made(asked []string) (valued, empty []byte) {
+	for _, name := range asked {
+		if value, has := s.setting(name); value != "" {
+			valued = append(valued, name+" "...)
+		} else if has {
+			empty = append(empty, name+" "...)
+		}
+	}
+	return valued, empty
 }
 
 func (s *server) setOrGet(text string, args [][]byte) bool {
