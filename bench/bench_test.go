@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/xml"
 	"net/url"
 	"strings"
 	"testing"
@@ -35,6 +36,16 @@ func TestHighestRateIsFoundFarBelowTheClosedLoop(t *testing.T) {
 		if testkit.Must(t, err); row[1] > limit || row[1] < 0.8*limit {
 			t.Errorf("found %v, where the limit is %v", row[1], limit)
 		}
+	}
+}
+
+func TestPlotShowsAGapWhereNoWindowHasWrites(t *testing.T) {
+	fault := time.UnixMilli(1_000_000)
+	r := &report.Report{Timeline: []report.Window{{Start: 900_000, Writes: 99}, {Start: 999_900, Writes: 7}, {Start: 1_000_200, Writes: 21}, {Start: 2_000_000, Writes: 99}}}
+	svg := plot([]curve{{"A & B", r, fault}}, 5*time.Second)
+	testkit.Must(t, xml.Unmarshal([]byte(svg), new(struct{})))
+	if want := `d="M0 0` + strings.Repeat("V0h1", 19) + "V7h1V0h1V0h1V21h1V0h1"; !strings.Contains(svg, want) || !strings.Contains(svg, ">210<") {
+		t.Errorf("want the path %s on a scale of 210 in\n%s", want, svg)
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,17 +39,29 @@ func signalHost(dataDir string, manager int, sig syscall.Signal) {
 
 // failover puts the same traffic and fault on a fresh cluster of each kind.
 func (b *bench) failover(name, about string, f fault) comparison {
+	var latest []curve
+	sideOf := func(title string, fail func(context.Context, fault) (curve, error)) side {
+		return side{title, func(ctx context.Context) ([]float64, error) {
+			c, err := fail(ctx, f)
+			if err != nil {
+				return nil, err
+			}
+			if b.plots != "" {
+				c.side = strings.TrimPrefix(b.running, "failover/"+name+" ")
+				latest = append(slices.DeleteFunc(latest, func(old curve) bool { return old.side == c.side }), c)
+				err = os.WriteFile(filepath.Join(b.plots, name+".svg"), []byte(plot(latest, f.settle-5*time.Second)), 0o644)
+			}
+			return failureRow(c.report), err
+		}}
+	}
 	return comparison{
 		name: "failover/" + name, about: about + ", under the mix", ownCluster: true,
 		columns: failureColumns,
-		sides: []side{
-			{"Patroni, HAProxy, PgBouncer", func(ctx context.Context) ([]float64, error) { return b.failPatroni(ctx, f) }},
-			{"Holdfast", func(ctx context.Context) ([]float64, error) { return b.failOurs(ctx, f) }},
-		},
+		sides:   []side{sideOf("Patroni, HAProxy, PgBouncer", b.failPatroni), sideOf("Holdfast", b.failOurs)},
 	}
 }
 
-func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
+func (b *bench) failPatroni(ctx context.Context, f fault) (curve, error) {
 	dir := b.path("failover")
 	defer os.RemoveAll(dir)
 	c, err := peers.Patroni{
@@ -54,67 +69,69 @@ func (b *bench) failPatroni(ctx context.Context, f fault) ([]float64, error) {
 		Dynamic: peers.Object{"synchronous_node_count": (b.replicas + 1) / 2},
 	}.Start(ctx)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	defer c.Stop()
 	primary, err := c.Primary(ctx)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	balancer, err := c.StartHAProxy(ctx)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	t, err := b.startPgBouncer(ctx, balancer, 0)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	defer t.process.Kill()
 	if err := t.process.Await(ctx, func(ctx context.Context) error { return execute(ctx, t.url, "create table ready ()") }); err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	return b.suffer(ctx, t, f.settle, func() { f.inject(primary.DataDir, primary.Process.PID()) })
 }
 
-func (b *bench) failOurs(ctx context.Context, f fault) ([]float64, error) {
+func (b *bench) failOurs(ctx context.Context, f fault) (curve, error) {
 	dir := b.path("failover")
 	defer os.RemoveAll(dir)
 	c, err := b.startLocal(ctx, dir, b.port+failoverPort, 1)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	defer c.Stop()
 	if err := c.WaitHealthy(ctx); err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	primary, errPrimary := primaryOf(ctx, c)
 	proxy, errProxy := url.Parse(c.Info().Proxies[0].DSN)
 	if err := errors.Join(errPrimary, errProxy); err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	return b.suffer(ctx, &target{url: proxy}, f.settle, func() { f.inject(primary.DataDir, primary.AgentPID) })
 }
 
 // suffer runs the mix across the fault and reports what clients experienced.
-func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) ([]float64, error) {
+func (b *bench) suffer(ctx context.Context, t *target, settle time.Duration, inject func()) (curve, error) {
 	const lead = 5 * time.Second
 	if err := traffic.CreateTables(ctx, t.dsn("disable"), int(b.rows), b.rowBytes); err != nil {
-		return nil, err
+		return curve{}, err
 	}
 	l := b.load(t, "mixed", steadyRate)
 	l.Duration, l.Traffic.Patience = lead+settle, time.Minute
+	var at time.Time
 	timer := time.AfterFunc(math.MaxInt64, inject)
 	defer timer.Stop()
 	l.StartAt = func(context.Context) (time.Time, error) {
 		// The fault falls anywhere within Patroni's one-second loop.
-		timer.Reset(startNotice + b.warmup + lead - rand.N(time.Second))
+		at = time.Now().Add(startNotice + b.warmup + lead - rand.N(time.Second))
+		timer.Reset(time.Until(at))
 		return time.Now().Add(startNotice), nil
 	}
 	record, err := l.Run(ctx)
 	if err != nil {
-		return nil, err
+		return curve{}, err
 	}
-	return failureRow(report.Build(record)), nil
+	return curve{report: report.Build(record), fault: at}, nil
 }
 
 var failureColumns = []string{"Longest wait, ms", "Longest gap in writes, ms", "p99 normal after, ms", "Errors", "Dropped sessions", "Violations"}

@@ -29,7 +29,7 @@ type options struct {
 	holdfast, pgbouncer, patroni, pgBin string
 	before                              string
 	without                             []string
-	proxyTOML, profiles                 string
+	proxyTOML, profiles, plots          string
 	only, sides                         *regexp.Regexp
 	runs, backends, port                int
 	replicas, rowBytes, sessions        int
@@ -61,6 +61,7 @@ func main() {
 	flag.StringVar(&given.dsn, "dsn", "", "`URL` of a superuser on that cluster's primary; the bench_ and drill_ tables, schemas and roles are replaced")
 	flag.StringVar(&o.proxyTOML, "set", "", "`TOML` laid over each proxy's configuration, such as 'proxy.replica_reads = false'")
 	flag.StringVar(&o.profiles, "profiles", "", "`folder` for a CPU profile of each proxy in a closed loop")
+	flag.StringVar(&o.plots, "plots", "", "`folder` for an image of each failover comparison's last run")
 	regexpFlag(&o.only, "only", "run the comparisons whose names match this `regexp`")
 	regexpFlag(&o.sides, "sides", "run the sides whose names match this `regexp`")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each side")

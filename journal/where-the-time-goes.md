@@ -71,3 +71,25 @@ A wrong guess: 25 s would do for 40,000 logins. They took 30 s, so five of six l
 
 Since that run, reads need fewer requests to the primary's agent, backends are held for fewer trips, and a follower no longer sleeps in a failover. On one machine a crash at 20,000 a second now costs under 0.5 s.
 One machine has no round trips, and cannot offer 60,000 a second. So, on the same fleet with 5 GB: what rate does it carry, what binds there, and what does a crash at 70% of that rate cost?
+
+### Commit 10bb769e
+
+The plain mix with no settings, 40,000 sessions, nine million rows of 500 bytes, and no huge pages. Each row is one run. No promise broke.
+
+| Offered a second | Served | Typical; slowest 1%, ms | Refused | The primary's 8 cores: server; agent; WAL senders; tunnel; idle or withheld | Its backends wait for: a proxy; the standbys; light locks; disk |
+|---|---|---|---|---|---|
+| 20,000 | 19,986 | 42; 333 before the crashes | 0 | 2.3; 0.55; 0.5; 2.0; 2.4 | 95; 21; 1; 6 |
+| 40,000 | 35,879 | 262; 8,760 | 5,651 | 3.0; 0.5; 0.24; 1.5; 2.5 | 125; 60; 74; 44 |
+| 60,000 | 49,477 | 1,360; 11,360 | 15,625 | 3.1; 0.5; 0.23; 1.6; 1.9 | 178; 47; 31; 27 |
+
+| Two crashes at 20,000, ms after each | Half of the 12 proxies | 90% | The last |
+|---|---|---|---|
+| Has heard of the winner | 92; 130 | 109; 147 | 127; 310 |
+| May send requests | 272; 289 | 282; 301 | 302; 661 |
+| The replays are over | 618; 938 | 637; 951 | 656; 990 |
+| Has no backlog | 3,440; 5,190 | 4,080; 6,330 | 4,120; 6,370 |
+
+The longest waits were 3.5 and 2.9 s, and 4,827 of 4,830 transactions were rescued. The standbys were two thirds idle at every rate.
+
+**A wrong guess.** The primary sent 108,000 packets a second for 3,000 writes, which looked like chatter of ours. Counted by socket, two thirds are the tunnel's own copies.
+The rest are 9,900 from backends to proxies, 5,900 to standbys and 3,500 from the agent.
