@@ -164,6 +164,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 
 ## The code
 
+- [Heuristics and their constants, which the manual leaves out](heuristics.md)
 - [The relay's state has owners](relay-owners.md)
 - [Splitting the PostgreSQL engine by job](engine-packages.md)
 - [Splitting `control`, and what is written once](written-once.md)

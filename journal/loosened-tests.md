@@ -63,7 +63,7 @@ Those rows stay because the product does not meet the strict form, because that 
 | 9fb0dfe | `direct_alter_system_lost` and `refusing_standby_wins` accept an `ALTER SYSTEM` that fails | As strict | The promise is for one that succeeded. A sound value must succeed, and no node may keep the value that a standby refused. The second case no longer reaches its failover |
 | 9206b2b | `refound_overwrites_history` accepts a cluster that asks for a `restore_command` | As strict | It must then open with one, and both timelines must restore |
 | 14fc0fb, 440ee50 | The drill allows 08006 for holders and listeners at a failover | Narrower | The product gives it there at times. The drill forbids it at a switchover and where no failover is due. `TestHoldersAndListenersWithTheDefaults` forbids it in ten crashes, but under little load |
-| 6dea576 | The two stalls in `TestNoNeedlessFailover` are 2.3 s apart, not 0.1 | Narrower | The old form fails: a primary that stalls so [hands over](../docs/slow-failures.md), which `TestASlowPrimaryHandsOver` requires |
+| 6dea576 | The two stalls in `TestNoNeedlessFailover` are 2.3 s apart, not 0.1 | Narrower | The old form fails: a primary that stalls so [hands over](../docs/node-failures.md#slow-nodes-and-links), which `TestASlowPrimaryHandsOver` requires |
 | fe8e8b4 | Replays that must be refused for a namesake or a new grant | Restored | `TestAWriteIsNotReplayedOnANamesake` has 13, each in its own database |
 | fe8e8b4 | Replays that must outlive unrelated DDL | Restored for six | `TestAWriteIsReplayedBesideNamesThatItCannotMean`. Three now get 40001: a qualified name beside a new namesake, a write beside a grant on a schema, and an operator beside a new extension. A new tenant ahead of a write's first Sync is not tested |
 | d581a6f | The tap does not count the successor's warming | As strict | A request that executes a text counts as before |

@@ -1,7 +1,7 @@
 # Slow nodes, and links that flap
 
 **Decision.** A primary hands over after two slow waits of its own that load does not explain, if the standbys prove that they are quicker. A standby with a slow disk is not promoted.
-A proxy asks a silent replica's host for a connection, and leaves it out if none comes. [The manual](../docs/slow-failures.md) has the rules and today's figures.
+A proxy asks a silent replica's host for a connection, and leaves it out if none comes. [The manual](../docs/node-failures.md#slow-nodes-and-links) has the rules and today's figures.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Example Prometheus rules for Holdfast. docs/monitoring.md explains the metrics.
+# Example Prometheus rules for Holdfast. docs/metrics.md explains the metrics.
 groups:
   - name: holdfast
     rules:

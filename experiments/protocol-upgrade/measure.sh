@@ -1,5 +1,5 @@
 #!/bin/bash
-# Follows the upgrade procedure of docs/operations.md under pgbench, on a cluster that the old build made.
+# Follows the upgrade procedure of docs/upgrades.md under pgbench, on a cluster that the old build made.
 # usage: measure.sh OLD NEW postgres|builtin PORT PG_BIN [pgbench flags]
 set -eu
 old=$1 new=$2 engine=$3 port=$4 bin=$5

@@ -62,9 +62,9 @@ func (v *vault) found() (addr string, stop func()) {
 	})
 }
 
-// scripts returns the first few under a heading of the manual.
-func scripts(t *testing.T, heading string, n int) (found []string) {
-	text, err := os.ReadFile("../../docs/operations.md")
+// scripts returns the first few under a heading of a page of the manual.
+func scripts(t *testing.T, page, heading string, n int) (found []string) {
+	text, err := os.ReadFile("../../docs/" + page)
 	testkit.Must(t, err)
 	_, section, _ := strings.Cut(string(text), heading)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, n) {
@@ -78,7 +78,7 @@ func scripts(t *testing.T, heading string, n int) (found []string) {
 
 // manual returns the scripts of the manual's section on restoring a backup.
 func manual(t *testing.T) (prepare, start string) {
-	found := scripts(t, "### Restoring a backup", 2)
+	found := scripts(t, "backups.md", "## Restoring a backup", 2)
 	return found[0], found[1]
 }
 
@@ -215,7 +215,7 @@ func TestADumpIsRestoredIntoAClusterThatThenFailsOver(t *testing.T) {
 	old.write()
 	dsn := strings.Replace(old.DSN(0), password(old), password(r), 1)
 	old.exec("alter role postgres password '" + password(r) + "'")
-	script := scripts(t, "### Restoring a dump", 1)[0]
+	script := scripts(t, "backups.md", "## Restoring a dump", 1)[0]
 	newVault(t, 15).shell("export PGPASSWORD='" + password(r) + "'; OLD='" + dsn + "'; NEW='" + r.DSN(0) + "'\n" + script)
 	r.acknowledged = old.acknowledged
 	r.next.Store(old.next.Load())
@@ -242,7 +242,7 @@ func TestAMajorUpgradeGoesAsTheManualSays(t *testing.T) {
 		testkit.Must(t, os.WriteFile(filepath.Join(old.DataDir, "pg_hba.conf"), []byte("local all all trust\n"), 0o600))
 	}
 	v.shell(fmt.Sprintf("OLD_BIN=%s OLD_DATA=%s NEW_BIN=%s; export TZ=Asia/Tokyo PGPORTOLD=$PGPORT PGPORTNEW=$PGPORT\n", testkit.PGBin(t, 15), old.DataDir, v.bin) +
-		scripts(t, "### A major release", 1)[0])
+		scripts(t, "major-upgrade.md", "## By hand", 1)[0])
 	addr, _ := v.found()
 	awaitAnswer(t, at(old.DSN, addr), "select count(*) from t where not pg_is_in_recovery()", "5")
 	awaitAnswer(t, at(old.DSN, addr), "current_setting('timezone') || current_setting('work_mem')", "UTC7MB")
@@ -362,7 +362,7 @@ func slotRig(t *testing.T, version int, o local.Options) *rig {
 
 // Between one node's copy and its rename, another begins the same file and loses power.
 func TestTheManualsArchiveCommandIsNotSpoiltByAnotherNodes(t *testing.T) {
-	text, err := os.ReadFile("../../docs/operations.md")
+	text, err := os.ReadFile("../../docs/backups.md")
 	testkit.Must(t, err)
 	command := regexp.MustCompile(`(?m)^archive_command = "(.*)"$`).FindSubmatch(text)[1]
 	command = []byte(strings.NewReplacer("/archive", "archive", "%p", "segment", "%f", "segment").Replace(string(command)))

@@ -6,7 +6,7 @@ Cases: `table_cannot_be_copied_again`
 **Found by** the fixer of [a table's lost slot](table-loses-its-slot.md), a model, as that fix's limit.
 
 **Cause.** The table's worker drops its slot before it commits. If it is terminated just then, or a failover comes then while the agent is away, the subscription's slot may have passed changes that the table lacks.
-The agent copies most tables again, but [not those that could lose rows by it](../../docs/operations.md#logical-subscriptions). They never count as ready, and `holdfast check` names them. A lone server that crashes there does the same.
+The agent copies most tables again, but [not those that could lose rows by it](../../docs/subscriptions.md). They never count as ready, and `holdfast check` names them. A lone server that crashes there does the same.
 
 **Attempts,** each tried by hand on PostgreSQL 18.
 

@@ -58,7 +58,7 @@ The copy of the slot is still tried first, since it never shows the table withou
 **Wrong guess: that the publisher still has the rows.** A tester, a model, published only inserts, as for an archive, and purged a row on the publisher. The second copy lost it. It also gave new values to a serial column of the subscriber's own, so that a foreign key dangled.
 No release had that. A table is now copied again only if every kind of change and every stored column is published.
 
-**Limits.** [The manual](../../docs/operations.md#logical-subscriptions) lists the tables that the agent leaves alone, with an error. Nothing is deleted there, and the table never counts as ready.
+**Limits.** [The manual](../../docs/subscriptions.md) lists the tables that the agent leaves alone, with an error. Nothing is deleted there, and the table never counts as ready.
 A row of the subscriber's that is exactly 2³² transactions older than one of the worker's would be taken for the worker's.
 
 **Tests.** `TestATableThatHasLostItsSlotCatchesUp` in `internal/agent`. In `internal/agent/postgres`: `TestWorkersAreHeldFromAPromotionThatSomebodyElseMakes`, `TestATableThatIsFinishingGetsNoSlot`, `TestATableThatHasMissedChangesIsCopiedAgainAndKeepsOtherRows`, `TestASlotIsMendedByTheLoginThatAWorkerWouldMake`,

@@ -34,9 +34,9 @@ func metricNames() map[string]bool {
 }
 
 func TestManualExplainsEveryCommandColumnAndMetric(t *testing.T) {
-	manual := read(t, "docs/monitoring.md")
+	metrics, manual := read(t, "docs/metrics.md"), read(t, "docs/console.md")
 	for name := range metricNames() {
-		if !strings.Contains(manual, "`"+name+"`") {
+		if !strings.Contains(metrics, "`"+name+"`") {
 			t.Errorf("the metric %s is missing", name)
 		}
 	}
@@ -59,7 +59,7 @@ func TestManualExplainsEveryCommandColumnAndMetric(t *testing.T) {
 func TestManualAndAlertsNameOnlyRealMetrics(t *testing.T) {
 	names := metricNames()
 	names[ConsoleUser] = true
-	for _, path := range []string{"docs/monitoring.md", "packaging/alerts.yml"} {
+	for _, path := range []string{"docs/monitoring.md", "docs/console.md", "docs/metrics.md", "packaging/alerts.yml"} {
 		for _, name := range regexp.MustCompile(metricPrefix+`\w+`).FindAllString(read(t, path), -1) {
 			if !names[name] {
 				t.Errorf("%s names %s", path, name)

@@ -1,4 +1,4 @@
-"""Every server keeps what the archive lacks, up to max_slot_wal_keep_size (operations.md, Archiving).
+"""Every server keeps what the archive lacks, up to max_slot_wal_keep_size (backups.md, Archiving).
 
 Steps: on PostgreSQL 18, the archive fails from the start. A standby's agent is frozen for longer than idle_replication_slot_timeout,
 and its server makes restartpoints.

@@ -1,4 +1,4 @@
-"""A primary with no gate takes an ALTER SYSTEM through a proxy (operations.md, Server settings).
+"""A primary with no gate takes an ALTER SYSTEM through a proxy (server-settings.md).
 
 Steps: bind the statement and flush. Execute it once the agent bars direct statements.
 Expected: it succeeds.

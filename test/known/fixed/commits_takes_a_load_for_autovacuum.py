@@ -1,4 +1,4 @@
-"""`holdfast commits` succeeds only if each commit of the span is accounted for (operations.md, on a lost proxy).
+"""`holdfast commits` succeeds only if each commit of the span is accounted for (disasters.md, on a lost proxy).
 
 Versions: 15 and 18
 Steps: a proxy's client calls a procedure that waits for a lock, fills an unlogged staging table, analyzes it and commits. Meanwhile another client commits.

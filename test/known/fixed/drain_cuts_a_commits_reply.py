@@ -1,4 +1,4 @@
-"""A stopping proxy sends the whole reply to a write that has committed (docs/operations.md).
+"""A stopping proxy sends the whole reply to a write that has committed (docs/upgrades.md).
 
 Steps: an INSERT returns 12 MB, and its client reads nothing until a second after the proxy's SHUTDOWN. CONTROL=1 leaves that out.
 Expected: the client gets the reply, or 08007.

@@ -1,4 +1,4 @@
-"""Every server keeps what the archive lacks, up to max_slot_wal_keep_size, and a new primary archives it (operations.md, Archiving).
+"""Every server keeps what the archive lacks, up to max_slot_wal_keep_size, and a new primary archives it (backups.md, Archiving).
 
 Steps: on PostgreSQL 18, idle_replication_slot_timeout is set, and the archive fails from the start.
 Expected: holdfast_archive keeps being used on every node, so that it never gets that idle.

@@ -1,4 +1,4 @@
-"""An orderly stop keeps unlogged tables that are in ordinary use, as a plain server's does, or says that it has not (operations.md, Unlogged tables).
+"""An orderly stop keeps unlogged tables that are in ordinary use, as a plain server's does, or says that it has not (switchover.md, Unlogged tables).
 
 Versions: 15 and 18
 Steps: CREATE INDEX CONCURRENTLY fails on such a table for a duplicate and for an expression, and leaves invalid indexes. Another table has an index whose

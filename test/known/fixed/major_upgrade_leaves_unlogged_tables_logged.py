@@ -1,4 +1,4 @@
-"""A major upgrade as the manual describes it leaves unlogged tables unlogged, as pg_upgrade does (operations.md, A major release of PostgreSQL).
+"""A major upgrade as the manual describes it leaves unlogged tables unlogged, as pg_upgrade does (major-upgrade.md).
 
 Versions: 15 and 18
 Steps: make an unlogged table with a row and no key, and a publication of all tables. Stop the cluster, upgrade it, and say `holdfast adopt --replace`.

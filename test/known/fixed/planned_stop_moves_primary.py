@@ -2,7 +2,7 @@
 
 Steps: switch over, so that db1 is a standby. Make a logical slot, commit a row, and let the standbys catch up. Stop all agents gently
 and start them again, three times. With CONTROL=1 there is no switchover.
-Expected: the slot gives that row. docs/operations.md says that it stays "after a planned stop of the whole cluster".
+Expected: the slot gives that row. docs/change-streams.md says that it stays "after a planned stop of the whole cluster".
 Before: db1 wins, and the slot does not exist. 72a1acf does that too.
 """
 

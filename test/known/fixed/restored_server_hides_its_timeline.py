@@ -1,4 +1,4 @@
-"""A backup that was restored as a plain server founds no cluster on a timeline that the archive has from another (operations.md, Restoring a backup).
+"""A backup that was restored as a plain server founds no cluster on a timeline that the archive has from another (backups.md, Restoring a backup).
 
 Steps: as in restored_server_shares_a_timeline, but the restore_command is only on the plain server's command line. If the adoption is refused, put it in agent.settings.
 Expected: the adoption is refused for want of that command, and then for its timeline.

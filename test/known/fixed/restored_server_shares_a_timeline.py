@@ -1,4 +1,4 @@
-"""A backup that was restored as a plain server and stopped cleanly can found the new cluster, with the old archive (operations.md, Restoring a backup).
+"""A backup that was restored as a plain server and stopped cleanly can found the new cluster, with the old archive (backups.md, Restoring a backup).
 
 Steps: restore a backup as a plain server, to look at it, and stop that. The old cluster switches over, as it does by itself if the primary's agent is stopped first.
 Stop it, and found a cluster on the restored server.

@@ -1,4 +1,4 @@
-"""A backup from any node restores every acknowledged commit, also an incremental one from a node that has been rewound (operations.md, Backups).
+"""A backup from any node restores every acknowledged commit, also an incremental one from a node that has been rewound (backups.md).
 
 Steps: with summarize_wal on, take a full backup. Delete the last half of a table through a proxy. While replication stalls, VACUUM cuts the table's
 empty end and a checkpoint runs, and the primary crashes. Once it is back as a standby, switch over to it, and take an incremental backup. Combine and start it.

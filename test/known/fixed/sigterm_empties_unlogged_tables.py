@@ -1,4 +1,4 @@
-"""Planned work keeps what is in unlogged tables and sequences, as an orderly stop of a plain server does (operations.md, Unlogged tables).
+"""Planned work keeps what is in unlogged tables and sequences, as an orderly stop of a plain server does (switchover.md, Unlogged tables).
 
 Versions: 15 and 18
 Steps: fill such tables with every kind of foreign key, partition and sequence, in two databases. Under a load on one of them, switch over,

@@ -1,4 +1,4 @@
-"""Planned work keeps unlogged tables, or says that it has not, also when the link to the standbys is slow (operations.md, Unlogged tables).
+"""Planned work keeps unlogged tables, or says that it has not, also when the link to the standbys is slow (switchover.md, Unlogged tables).
 
 Steps: an unlogged table has 120 MB. Each standby gets the log at 50 Mbit/s. Send SIGTERM to the primary's agent (HOW=switchover asks for one instead).
 Expected: the rows are kept, and the agent exits with 0. A switchover keeps them, whether or not it is refused.

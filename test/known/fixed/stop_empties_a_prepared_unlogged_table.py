@@ -1,4 +1,4 @@
-"""An orderly stop keeps every unlogged table, as a plain server's does (operations.md, Unlogged tables).
+"""An orderly stop keeps every unlogged table, as a plain server's does (switchover.md, Unlogged tables).
 
 Versions: 15 and 18
 Steps: prepared transactions have locked such tables and a sequence, one table with every kind of index and one in a tablespace.

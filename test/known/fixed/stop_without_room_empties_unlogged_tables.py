@@ -1,4 +1,4 @@
-"""A stop of the primary's agent waits until a standby has the files of its unlogged tables (operations.md, Unlogged tables).
+"""A stop of the primary's agent waits until a standby has the files of its unlogged tables (switchover.md, Unlogged tables).
 
 Steps: a prepared transaction locks such a table. The primary's agent is stopped four times.
 1. No standby has room, and later one gets it, which is not the successor.

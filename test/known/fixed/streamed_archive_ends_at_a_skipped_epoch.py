@@ -1,4 +1,4 @@
-"""A restore from the log that pg_receivewal has stored has every commit, or else its stream is refused (operations.md, Archiving).
+"""A restore from the log that pg_receivewal has stored has every commit, or else its stream is refused (backups.md, Archiving).
 
 Versions: 15 and 18
 Steps: without agent.history_command, run pg_receivewal on the primary and on a standby, beside a slow base backup and a standby that is no member.

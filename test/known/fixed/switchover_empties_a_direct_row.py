@@ -1,4 +1,4 @@
-"""An operator's switchover does not empty an unlogged table unasked, also if its first row comes at the last moment (operations.md, Switchover).
+"""An operator's switchover does not empty an unlogged table unasked, also if its first row comes at the last moment (switchover.md).
 
 Steps: an ordinary role tries each server. Ask for a switchover. A lock on an emptied unlogged table delays the agent's last look for rows. Meanwhile that role
 writes the first row of an unlogged table in another database, through a proxy.

@@ -1,4 +1,4 @@
-"""Planned work never empties an unlogged table in silence (operations.md, Unlogged tables).
+"""Planned work never empties an unlogged table in silence (switchover.md, Unlogged tables).
 
 Versions: 15 and 18
 Steps: ask for a switchover while a block that writes such a table is open, and commit it. Ask again while a direct connection has locked a table

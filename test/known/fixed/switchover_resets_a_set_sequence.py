@@ -1,4 +1,4 @@
-"""An operator's switchover does not take an unlogged sequence back unasked (operations.md, Unlogged tables).
+"""An operator's switchover does not take an unlogged sequence back unasked (switchover.md, Unlogged tables).
 
 Steps: set such a sequence to 500 with is_called false, and ask for a switchover. With CONTROL=1 is_called is true.
 Then replace it with two that are unused, and ask again.

@@ -1,4 +1,4 @@
-"""A trial leaves its source's archive, subscription and proxies alone, until `holdfast adopt --replace` (operations.md, Restoring a backup).
+"""A trial leaves its source's archive, subscription and proxies alone, until `holdfast adopt --replace` (backups.md, Restoring a backup).
 
 Steps: back up a cluster that archives and subscribes, and stop it. Found a cluster on the backup, with the same hosts, files and proxy.
 It is refused. Say `holdfast adopt --trial`, switch over, and commit on the publisher. Then say `--replace`, and restart the agents.

@@ -1,4 +1,4 @@
-"""A trial of a backup takes no rows from the real cluster's subscription, even with that cluster's secret (operations.md, Restoring a backup).
+"""A trial of a backup takes no rows from the real cluster's subscription, even with that cluster's secret (backups.md, Restoring a backup).
 
 Steps: a cluster that does not archive subscribes to a plain server. Back it up, pause its subscription, and found a trial on the backup,
 with the same secret and other addresses. The publisher commits a row. Stop the trial, resume the subscription, and commit another.
