@@ -3,7 +3,6 @@ package cost
 import (
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,22 +21,21 @@ import (
 // counts is what one transaction costs.
 type counts struct {
 	// These are medians.
-	added   int // statements that the servers run beyond the client's
-	parses  int
-	plans   int // made by the servers, also within functions
-	packets int // in which the servers answer
-	scans   int // statements that copy the lock table, whose length is other sessions' doing
-	calls   int // of the proxy's to an agent
-
-	// A proxy sends more of these while it waits, so they are the least that any transaction took.
-	frontiers int // requests to the primary's agent, apart from heartbeats
+	added     int // statements that the servers run beyond the client's
+	parses    int
+	plans     int // made by the servers, also within functions
+	packets   int // in which the servers answer
+	scans     int // statements that copy the lock table, whose length is other sessions' doing
+	calls     int // of the proxy's to an agent
+	frontiers int // requests to the primary's agent, apart from heartbeats and repeats
 	rounds    int // questions to the standbys' agents
 
+	polls  int // 1 if every transaction has had a frontier request repeated; how often is up to the standbys' speed
 	opened int // backends, for every ten transactions
 }
 
 func (c *counts) columns() []*int {
-	return []*int{&c.added, &c.parses, &c.plans, &c.packets, &c.scans, &c.calls, &c.frontiers, &c.rounds, &c.opened}
+	return []*int{&c.added, &c.parses, &c.plans, &c.packets, &c.scans, &c.calls, &c.frontiers, &c.rounds, &c.polls, &c.opened}
 }
 
 // String gives the form that the table has.
@@ -51,8 +49,6 @@ const (
 	backends, sessions = 6, 8 // so that backends change hands
 	// A server plans a statement five times before it keeps a plan.
 	warming, measured = 10 * sessions, 5 * sessions
-	// Where standbys are slow, most transactions wait long enough to ask again. So more are run, until one has not had to.
-	mostTried = 20 * measured
 )
 
 type rig struct {
@@ -132,9 +128,7 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 	var all []counts
 	var before counts
 	byLength, opened := map[int][]string{}, 0
-	least := counts{frontiers: math.MaxInt, rounds: math.MaxInt}
-	mayHaveWaited := func() bool { return least.frontiers > most[k.name].frontiers || least.rounds > most[k.name].rounds }
-	for n := 0; n < warming+measured || n < warming+mostTried && mayHaveWaited(); n++ {
+	for n := range warming + measured {
 		if n == warming {
 			before, _ = r.totals(t), r.tap.Requests()
 		}
@@ -150,10 +144,6 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 		for i, column := range one.columns() {
 			*column -= *before.columns()[i]
 		}
-		if least.frontiers, least.rounds = min(least.frontiers, one.frontiers), min(least.rounds, one.rounds); n >= warming+measured {
-			before = after
-			continue
-		}
 		if requests.Statements[0] == probe.Position { // a replica is asked ahead of a read only if it may lag
 			requests.Statements, requests.Packets = requests.Statements[1:], requests.Packets-1
 		}
@@ -167,9 +157,11 @@ func (r *rig) measure(t *testing.T, k kind) (typical counts, ran []string) {
 	}
 	for i, column := range typical.columns() {
 		slices.SortFunc(all, func(a, b counts) int { return *a.columns()[i] - *b.columns()[i] })
-		*column = *all[measured/2].columns()[i]
+		if *column = *all[measured/2].columns()[i]; column == &typical.polls {
+			*column = min(all[0].polls, 1)
+		}
 	}
-	typical.frontiers, typical.rounds, typical.opened = least.frontiers, least.rounds, opened*10/measured
+	typical.opened = opened * 10 / measured
 	return typical, byLength[typical.added]
 }
 
@@ -231,7 +223,8 @@ func (r *rig) totals(t *testing.T) (c counts) {
 	if age := time.Since(r.began); heartbeats > int(age/(25*time.Millisecond)) {
 		t.Fatalf("%d heartbeats in %v are more than the clock explains", heartbeats, age)
 	}
-	c.frontiers -= heartbeats
+	c.polls = metric("agent_repeats_total")
+	c.frontiers -= heartbeats + c.polls
 	c.opened = metric("server_connections_opened_total")
 	return c
 }

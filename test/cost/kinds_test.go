@@ -8,8 +8,8 @@ package cost
 var most = map[string]counts{
 	"lib/pq's read":            {added: 2, parses: 1, plans: 1, packets: 3, frontiers: 2, rounds: 2},
 	"write prepared each time": {added: 3, parses: 1, packets: 3, rounds: 1},
-	"advisory lock":            {added: 15, packets: 6, frontiers: 2, rounds: 2},
-	"tried lock":               {added: 17, parses: 2, plans: 2, packets: 6, frontiers: 2, rounds: 2},
+	"advisory lock":            {added: 15, packets: 6, frontiers: 1, rounds: 2, polls: 1},
+	"tried lock":               {added: 17, parses: 2, plans: 2, packets: 6, frontiers: 1, rounds: 2, polls: 1},
 	"Npgsql's reset":           {added: 2, parses: 1, plans: 1, packets: 2, frontiers: 1, rounds: 1},
 	"asyncpg's reset":          {added: 2, packets: 2, frontiers: 1, rounds: 1},
 	"tenant's path":            {added: 2, packets: 2, frontiers: 1, rounds: 1},

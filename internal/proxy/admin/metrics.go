@@ -118,7 +118,8 @@ var proxyMetrics = []metric[snapshot]{
 		e(float64(s.Counters.Measures), "load")
 		e(float64(s.Counters.AgentCalls), "call")
 	}},
-	single("agent_heartbeats_total", "Requests for the frontier that nobody waited for.", func(s *snapshot) uint64 { return s.Counters.Heartbeats }),
+	single("agent_heartbeats_total", "Requests for the frontier that only renewed the lease.", func(s *snapshot) uint64 { return s.Counters.Heartbeats }),
+	single("agent_repeats_total", "Requests for the frontier that only asked again, while a statement waited for the standbys.", func(s *snapshot) uint64 { return s.Counters.Repeats }),
 	single("cancels_total", "Cancel requests for this proxy's sessions.", func(s *snapshot) uint64 { return s.Counters.Cancels }),
 	single("notifications_total", "Notifications received for listeners.", func(s *snapshot) uint64 { return s.Counters.Notifications }),
 	single("server_connections_opened_total", "Server connections opened.", func(s *snapshot) uint64 { return s.Counters.BackendsOpened }),

@@ -64,10 +64,9 @@ func (r *Relay) askFrontier() time.Duration {
 	if len(r.delegates.list) > 0 { // their blocks hold the backends that the queue waits for
 		queueing = 0
 	}
-	if r.frontier.Spare(r.now, queueing); r.frontier.Due(r.now, polling) <= 0 {
-		if !r.frontier.Awaited(polling) {
-			r.counters.Heartbeats++
-		}
+	r.frontier.Spare(r.now, queueing)
+	if cause := r.frontier.Cause(polling); r.frontier.Due(r.now, polling) <= 0 {
+		r.counters.CountFrontier(cause)
 		r.rounds.AskWith(r.frontier.Sent(r.now))
 		request := control.FrontierRequest{
 			Catalog: r.catalogs.Quote(), Demand: r.frontier.Latest.Demand, NeedsVisible: r.visibility.NeedsLook(&r.frontier, r.now, len(r.unshown) > 0),
@@ -75,7 +74,6 @@ func (r *Relay) askFrontier() time.Duration {
 		}
 		r.tellOfReplays(&request)
 		r.feed.Send(request)
-		r.counters.FrontierRequests++
 	}
 	return r.frontier.Due(r.now, polling)
 }

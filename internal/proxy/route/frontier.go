@@ -48,6 +48,7 @@ type Frontier struct {
 	sent, replied      Ticket // requests, counted over all connections
 	answered           Ticket // the latest request whose answer counts
 	wanted             Ticket
+	awaited            Ticket // the first request of the wait that is under way
 	paced, pacedOpen   bool
 	spared             time.Duration // see Spare
 	queueing, queuedAt time.Duration
@@ -124,9 +125,29 @@ func (f *Frontier) due(now time.Duration, wanted, polling bool) time.Duration {
 	return f.sentAt[f.sent%History] + gap - now
 }
 
-// Awaited reports whether anybody has asked or waits for the next request. If not, it is only a heartbeat.
-func (f *Frontier) Awaited(polling bool) bool {
-	return max(f.wanted, f.readers.wanted) > f.sent || f.readers.waiting > 0 || f.readers.polling || f.paced || polling
+// Cause is why a request is sent. How many there are of all but the first kind depends on the clock.
+type Cause uint8
+
+const (
+	Asked     Cause = iota // somebody has asked for it, or has begun to wait
+	Repeat                 // those who waited for the last one still do
+	Heartbeat              // nobody has hastened it
+)
+
+// Cause returns that of the next request. It must be asked in each turn, to see a wait end.
+func (f *Frontier) Cause(polling bool) Cause {
+	asked := max(f.wanted, f.readers.wanted) > f.sent
+	if !asked && !f.readers.polling && !f.paced && !polling {
+		if f.awaited > f.sent || f.sent == f.replied {
+			f.awaited = 0
+		}
+		return Heartbeat
+	}
+	if asked || f.awaited == 0 || f.awaited > f.sent {
+		f.awaited = f.sent + 1
+		return Asked
+	}
+	return Repeat
 }
 
 // Sent notes a request. It returns its ticket, and whether that is the first since some read arrived.

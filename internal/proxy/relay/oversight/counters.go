@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/route"
 	"holdfast/internal/shared/control"
 )
 
@@ -39,7 +40,7 @@ type Counters struct {
 	Waited                         time.Duration // for backends, in all
 
 	AgentCalls, FrontierRequests, Rounds uint64
-	Heartbeats                           uint64 // requests for the frontier that nobody waited for
+	Heartbeats, Repeats                  uint64 // requests for the frontier, by route.Cause
 
 	Samples  uint64 // of the primary's statements, sent to the successor's backends
 	Measures uint64 // of a server's runnable backends
@@ -128,5 +129,15 @@ func (c *Counters) CountEnding(e Ending) {
 	}
 	if e.Rescued {
 		c.Rescued++
+	}
+}
+
+// CountFrontier counts a request for the frontier.
+func (c *Counters) CountFrontier(cause route.Cause) {
+	switch c.FrontierRequests++; cause {
+	case route.Heartbeat:
+		c.Heartbeats++
+	case route.Repeat:
+		c.Repeats++
 	}
 }
