@@ -1,4 +1,4 @@
-"""An interrupted PREPARE has no effect outside its session, so it never gets 08007 (docs/promises.md).
+"""An interrupted PREPARE has no effect outside its session, so it never gets 08007 (docs/errors.md).
 
 Steps: a session prepares a query that calls a function, and waits for a table's lock. Another replaces the function. The primary crashes.
 With CONTROL=1 the function stays as it is.

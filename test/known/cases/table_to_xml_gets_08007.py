@@ -1,4 +1,4 @@
-"""An interrupted read of a plain table has had no effect, so it never gets 08007 (docs/promises.md).
+"""An interrupted read of a plain table has had no effect, so it never gets 08007 (docs/errors.md).
 
 Steps: in a database with one plain table, table_to_xml waits for that table's lock. The primary crashes.
 With CONTROL=query the read is by query_to_xml. With CONTROL=dyn a function updates the table by a name that %I quotes,

@@ -4,7 +4,7 @@ Steps: an autocommit INSERT runs for some seconds. Meanwhile other clients log m
 checkpoints pass on every node. The primary's server crashes while the INSERT is still running. CONTROL=1 leaves the others' log out.
 VARIANT=terminate has pg_terminate_backend in place of the crash.
 Expected: the INSERT is acknowledged with its row there once, or gets 40001 (57P01 if terminated) with no row. A primary with all its
-standbys serves within a second, and docs/promises.md allows 08007 for want of the log only under Patroni.
+standbys serves within a second, and docs/errors.md allows 08007 for want of the log only under Patroni.
 Today: 08007 "It may have committed", at once. The agent logs "the log that would settle the commit is no longer kept".
 Cause: the marker goes out with the statement, so the search starts at the log's position when the statement was sent
 (Doubt.From), and no node keeps the log for requests that are under way.
