@@ -31,6 +31,7 @@ var (
 	sessions = flag.Int("sessions", 8, "on each proxy")
 	port     = flag.Int("port", local.DefaultPort, "as for holdfast up")
 	logs     = flag.String("logs", "", "a folder for the members' logs")
+	moves    = flag.Int("moves", 10, "in the scene of that name")
 )
 
 var members = map[string][]string{"region1": {"db1", "db2", "db3", "proxy1"}, "region2": {"db4", "db5", "db6", "proxy2"}}

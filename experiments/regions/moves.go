@@ -9,7 +9,7 @@ import (
 )
 
 func (s *stage) moves() {
-	for i := range 10 {
+	for i := range *moves {
 		began, regions := time.Now(), s.status().Regions
 		out, err := s.holdfast(regions.Home, "switchover", "--region", regions.Far)
 		took := time.Since(began).Round(time.Millisecond)

@@ -44,7 +44,9 @@ func (w world) Now() time.Duration { return time.Since(w.started) }
 func (w world) Report(u control.Usage) { w.agents.SetUsage(u) }
 
 func (w world) Dial(b *relay.Backend, node control.Node, who relay.Identity) func() {
+	at := b.Node
 	return w.aside(callTimeout, func(ctx context.Context) func() {
+		ctx = netloop.WithReached(ctx, func(trip time.Duration) { w.loop.Post(func() { at.Reached(trip) }) })
 		conn, greeting, err := w.openBackend(ctx, node, who)
 		return func() {
 			var link *netloop.Conn

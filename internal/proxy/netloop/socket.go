@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"holdfast/internal/shared/rawio"
 	"holdfast/internal/shared/retransmit"
 	"holdfast/internal/shared/tlsrecord"
 )
@@ -60,7 +61,17 @@ func (from Source) Dial(ctx context.Context, network, addr string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
+	if reached, is := ctx.Value(reachedKey{}).(func(time.Duration)); is {
+		reached(rawio.RoundTrip(c))
+	}
 	return &socket{Conn: c, dialled: true}, nil
+}
+
+type reachedKey struct{}
+
+// WithReached has Dial report the round trip of each handshake.
+func WithReached(ctx context.Context, reached func(trip time.Duration)) context.Context {
+	return context.WithValue(ctx, reachedKey{}, reached)
 }
 
 // unwrap finds the socket in nc, and closes nc if there is none. If nc is TLS, it

@@ -70,7 +70,7 @@ type Node struct {
 	server *server
 	limit  limit
 
-	open, busy              int
+	open, opening, busy     int
 	fastestLogin, restUntil time.Duration
 	barred                  bool // the next login is likely to fail as the last did
 }
@@ -147,7 +147,7 @@ func (s *Scheduler) join(b *Backend) {
 
 func (s *Scheduler) count(b *Backend, n int) {
 	if s.census[b.State] += n; b.State < Carried {
-		b.Line.opening += n
+		b.Line.opening, b.Node.opening = b.Line.opening+n, b.Node.opening+n
 	}
 	if b.State == Busy {
 		b.SetExempt(false)

@@ -6,7 +6,7 @@
 //
 //   - of a request: Enqueue, Cancel, and Learn at its end;
 //   - of a backend: Add, Enter (Idle is how it comes free), Hold, NoteFreed, Keep and Discard;
-//   - of the servers: NewEpoch, Expect, Resume, RoundTrip, Measured, Displace and Rest.
+//   - of the servers: NewEpoch, Expect, Resume, Reached, RoundTrip, Measured, Displace and Rest.
 //
 // Once in each turn the caller gives the facts to [Scheduler.Begin], and carries out what [Scheduler.Next]
 // decides until that is nil. [Scheduler.Behind] fills a place behind a request that has been sent. The relay's
@@ -39,7 +39,7 @@
 //     not fit in the share, classes get equal parts, as do a class's two lines. During a backlog
 //     the averages stand still, and the primary's line starts from its target.
 //  7. Opening. A line opens backends for those who wait, in room that no other line's target
-//     claims. It has a few logins under way, and more only while they return quickly.
+//     claims. It has a few logins under way, and more only while they return quickly, or if the primary is far away (distance.go).
 //  8. Moving. When the share is used up, a backend is closed for a line that has none or stands
 //     still, or that is a whole backend below its target while another is one above.
 //     One that has been forgotten for seconds goes to any queue. Replicas that are being

@@ -42,6 +42,7 @@ type Measure struct {
 type server struct {
 	full           bool // its cores have next to no idle time
 	asked          bool
+	trips          int // the round trip to it, in times that a login takes there
 	askedAt, retry time.Duration
 	findWaitersAt  time.Duration
 	stretch        float64       // how many times longer a statement takes for want of a core
@@ -217,7 +218,9 @@ func (s *Scheduler) samplePeak(c *Class, weight float64) {
 
 // passLimit starts a new primary with what the work needed on the last. It gets more once it shows time to spare.
 func (s *Scheduler) passLimit(c *Class, to string) {
-	if n := c.Node(to); c.peak > 0 {
+	if n := c.Node(to); s.distance > 0 { // the last may have been near, and have needed far fewer
+		n.limit.most = 0
+	} else if c.peak > 0 {
 		n.limit.most, n.limit.pressed, n.server.retry = max(leastLimit, math.Ceil(c.peak)), 0, 0
 	}
 }

@@ -167,7 +167,7 @@ func (s *Scheduler) refuse(l *Line) Decision {
 		switch r := q.first(); {
 		case r == nil || l.isPrimary():
 		case f.Now-r.queuedAt < s.ReplicaWait(f.ReplicaWait) && (l.target >= 1 || len(s.backends) < f.Share):
-		case s.emptiest(l, r, func(n *Node) bool { return n.open > 0 && (!r.Urgent && !r.Picky || f.Now >= n.restUntil) }) == nil:
+		case s.emptiest(l, r, func(n *Node) bool { return s.willServe(n) && (!r.Urgent && !r.Picky || f.Now >= n.restUntil) }) == nil:
 			return SendBack{r.Cancel()}
 		}
 	}

@@ -57,6 +57,7 @@ type Scheduler struct {
 
 	facts    Facts
 	primary  string
+	distance int // the primary's trips
 	classes  []*Class
 	quotas   []*quota
 	backends []*Backend // all that count against the share
@@ -163,6 +164,7 @@ func (s *Scheduler) Short() bool { return s.Hungry() || s.overShare() }
 // NewEpoch names the primary.
 func (s *Scheduler) NewEpoch(primary string) {
 	s.primary, s.backlog, s.window = primary, s.resumedAt != 0, window{}
+	s.distance = s.server(primary).trips
 	for _, c := range s.classes {
 		c.successor = nil
 		s.passLimit(c, primary)

@@ -194,7 +194,7 @@ func (s *Scheduler) toDial(l *Line) *Node {
 	if !f.Serving || f.Now-l.dialedAt > 5*Stall {
 		l.extraLogins = 0 // the server was idle then, and may not be now
 	}
-	if most := max(2, f.Share/20) + l.extraLogins; opening >= most && (!l.isPrimary() || opening >= l.urgent.len()) { // the fleet waits for all replays
+	if most := max(2, f.Share/20)*(1+s.distance) + l.extraLogins; opening >= most && (!l.isPrimary() || opening >= l.urgent.len()) { // the fleet waits for all replays
 		return nil
 	}
 	rested := func(n *Node) bool { return f.Now >= n.restUntil && s.mayOpen(l, n) && s.couldUseAnother(n, l) }

@@ -28,6 +28,8 @@ type conn struct {
 	apart *apart // nil unless it has been set apart
 }
 
+func (c *conn) wrapped() net.Conn { return c.Conn }
+
 func (c *conn) Read(p []byte) (n int, err error) {
 	if len(p) == 0 {
 		return 0, nil
