@@ -21,7 +21,8 @@ type published struct {
 	self   cluster.Member
 
 	mu       sync.Mutex
-	draining uint64 // the epoch that a switchover is ending
+	draining uint64        // the epoch that a switchover is ending
+	beyond   time.Duration // see State.DrainBeyond
 	state    server.State
 	changed  chan struct{}
 }
@@ -72,10 +73,13 @@ func (p *published) set(s cluster.Snapshot) {
 }
 
 // drain asks the proxies to start no transaction in that epoch; zero lifts that.
-func (p *published) drain(epoch uint64) {
+func (p *published) drain(epoch uint64) { p.drainBeyond(epoch, 0) }
+
+// drainBeyond asks only those whose round trip is at least that long.
+func (p *published) drainBeyond(epoch uint64, trip time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.draining = epoch
+	p.draining, p.beyond = epoch, trip
 	p.refresh()
 }
 
@@ -87,6 +91,7 @@ func (p *published) refresh() {
 	state := server.State{
 		Epoch: s.Record.Epoch, Primary: s.Record.Primary, Cluster: s.Record.Identity(), Trial: s.Record.Trial, Follows: s.Follows,
 		Draining: p.draining != 0 && p.draining == s.Record.Epoch, Quorum: s.Quorum.Need, Braking: s.Braking, Takeover: s.Record.Takeover,
+		DrainBeyond: p.beyond,
 	}
 	if s.Opening > state.Epoch && state.Epoch > 0 { // before the first, nobody can say which cluster this is
 		state.Opening = s.Opening

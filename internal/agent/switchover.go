@@ -25,6 +25,8 @@ const (
 	drainPulse, betweenPulses = 60 * time.Millisecond, 30 * time.Millisecond
 	// farTrips is how often the link is crossed while the far proxies hear of a drain, finish a short block, and say so.
 	farTrips = 8
+	// farStart is how many of those the other proxies may go on serving for.
+	farStart = 5
 	// nearEnough is the replay backlog with which a successor may begin.
 	nearEnough = 4 << 20
 	// successorPatience is how long a switchover to any standby holds out for the named successor.
@@ -248,6 +250,9 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(window, drainWindow+farTrips*a.published.snapshot().FarTrip))
 	defer cancel()
+	if window != longDrainWindow {
+		a.drainFar(ctx, epoch)
+	}
 	if err := a.drain(ctx, epoch, window == longDrainWindow); err != nil {
 		return "", errUndrained
 	}
@@ -255,6 +260,16 @@ func (a *Agent) quiesce(ctx context.Context, epoch uint64, to string, window tim
 		return "", fmt.Errorf("no commit reached the standbys: %w", err)
 	}
 	return a.awaitSuccessor(ctx, to, 0)
+}
+
+// drainFar gives the far proxies a start, since their transactions take many times longer. The others serve meanwhile.
+func (a *Agent) drainFar(ctx context.Context, epoch uint64) {
+	if trip := a.published.snapshot().FarTrip; trip > 0 {
+		ctx, cancel := context.WithTimeout(ctx, farStart*trip)
+		defer cancel()
+		a.published.drainBeyond(epoch, trip/2)
+		_ = a.control.WaitDrained(ctx) // all are waited for next
+	}
 }
 
 func (a *Agent) drain(ctx context.Context, epoch uint64, inPulses bool) error {

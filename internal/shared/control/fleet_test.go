@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdfast/internal/shared/control"
 	"holdfast/internal/tools/local"
@@ -94,5 +95,22 @@ func TestADrainWaitsForEveryProxyEachTime(t *testing.T) {
 			p.await(t, "the drain is called off", func(v control.View) bool { return !v.Draining })
 			p.update(func(u *control.Usage) { u.Drained = 0 })
 		}
+	}
+}
+
+func TestNearProxiesServeWhileOnlyFarOnesAreDrained(t *testing.T) {
+	t.Parallel()
+	h := startSolo(t, 15, 10)
+	p := startStandIn(t, h.cfg, "a")
+	p.await(t, "it has a share", func(v control.View) bool { return v.Share > 0 })
+	h.change(func() {
+		h.state.Draining, h.state.DrainBeyond, h.state.Nodes = true, time.Hour, append(h.state.Nodes, control.Node{Name: "news"})
+	})
+	testkit.Must(t, h.WaitDrained(testkit.Context(t)))
+	p.await(t, "the news comes with no drain", func(v control.View) bool { _, has := v.Node("news"); return has && !v.Draining })
+	h.change(func() { h.state.DrainBeyond = 0 })
+	p.await(t, "the drain is announced", func(v control.View) bool { return v.Draining })
+	if !outlasts(t, h.WaitDrained) {
+		t.Fatal("the drain did not wait for a busy proxy")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"holdfast/internal/agent/budget"
 	"holdfast/internal/shared/commitmode"
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/rawio"
 	"holdfast/internal/shared/wait"
 )
 
@@ -63,7 +64,8 @@ type member struct {
 	id, name, zone, addr string
 	present              context.Context // ends when it is given up for lost
 	lose                 context.CancelFunc
-	conn                 net.Conn // nil between links
+	conn                 net.Conn      // nil between links
+	trip                 time.Duration // of the latest link
 	wake                 chan struct{}
 	deadline             time.Time // by which it must be heard again
 	last                 control.Report
@@ -301,7 +303,7 @@ func (f *fleet) attach(id, name, zone string, conn net.Conn) (*member, <-chan st
 	if m.conn != nil {
 		control.HangUp(m.conn)
 	}
-	m.name, m.zone = name, zone
+	m.name, m.zone, m.trip = name, zone, rawio.RoundTrip(conn)
 	m.addr, m.conn, m.wake, m.heard = conn.RemoteAddr().String(), conn, make(chan struct{}, 1), time.Time{}
 	wait.Nudge(m.wake)
 	return m, m.wake
@@ -389,7 +391,7 @@ func (f *fleet) sendUpdates(ctx context.Context, m *member, conn net.Conn, wake 
 		}
 		f.mu.Lock()
 		u := control.Update{
-			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drain,
+			Node: f.server.node, Epoch: f.state.Epoch, Primary: f.state.Primary, Nodes: f.state.Nodes, Drain: f.drainOf(m),
 			Echo: m.last.Clock, Cancels: m.cancels, Cancelled: m.cancelled, Catalog: m.catalog, Seq: m.grant.Seq, Share: m.grant.Share,
 			Polls: m.polls, Habit: f.habit, Cluster: f.state.Cluster, Trial: f.state.Trial, Known: f.state.Known,
 			Takeover: f.state.Takeover.Of(f.state.Epoch),
@@ -436,6 +438,14 @@ func (f *fleet) setHabit(h commitmode.Habit) {
 	f.habit = h
 }
 
+// drainOf is zero for a proxy that is not asked yet. The caller holds f.mu.
+func (f *fleet) drainOf(m *member) uint64 {
+	if m.trip < f.state.DrainBeyond {
+		return 0
+	}
+	return f.drain
+}
+
 func (f *fleet) drained() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -445,7 +455,7 @@ func (f *fleet) drained() bool {
 	}
 	for _, m := range f.members {
 		awaited := m.heard.IsZero() && len(m.backends) > 0 && m.present.Err() == nil
-		if (m.conn != nil || awaited) && m.last.Drained != f.drain {
+		if (m.conn != nil || awaited) && f.drainOf(m) != 0 && m.last.Drained != f.drain {
 			return false
 		}
 	}

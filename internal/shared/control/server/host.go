@@ -40,11 +40,13 @@ type State struct {
 
 	// The rest is read only on the primary.
 
-	Follows  uint64   // see Frontier.Follows; zero unless this process opened the epoch
-	Draining bool     // a switchover asks that no new transaction start
-	Admitted []string // standbys that are on this history and may serve reads
-	Quorum   int      // how many standbys a commit waits for
-	Braking  bool     // commits are being slowed
+	Follows  uint64 // see Frontier.Follows; zero unless this process opened the epoch
+	Draining bool   // a switchover asks that no new transaction start
+	// DrainBeyond spares, for now, the proxies whose round trip is shorter.
+	DrainBeyond time.Duration
+	Admitted    []string // standbys that are on this history and may serve reads
+	Quorum      int      // how many standbys a commit waits for
+	Braking     bool     // commits are being slowed
 }
 
 // Database is the local server, as the Server needs it. Every method is safe
