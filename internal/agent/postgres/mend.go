@@ -2,10 +2,8 @@ package postgres
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -26,12 +24,7 @@ import (
 // A mend is a base backup that is taken over whatever the data directory holds. Each page of each file is compared
 // with the source's, and fetched if it differs. So it needs no log of its own, and what it has fetched serves the next attempt.
 
-const (
-	pagesAtOnce   = 1024
-	mendersAtOnce = 4
-	syncsAtOnce   = 32 // they share the disk's flushes
-	noTail        = math.MaxInt64
-)
+const noTail = math.MaxInt64
 
 // A backup has these directories empty, and none of these files.
 var (
@@ -41,11 +34,6 @@ var (
 
 const listQuery = `select name, isdir, size, case when $1 = 'pg_tblspc' then pg_tablespace_location(substring(name from '^\d+$')::oid) end
 from pg_ls_dir($1, true, false) name, pg_stat_file($1 || '/' || name, true) where size is not null`
-
-// pagesQuery gives the length of a file's page at each offset in $3, and its content unless that has the position or the digest in $4.
-const pagesQuery = `select coalesce(length(page), 0),
-  case when ours is distinct from (case length(ours) when 8 then substr(page, 1, 8) when 32 then sha256(page) else '' end) then page end
-from (select ours, pg_read_binary_file($1, at, $2, true) as page from unnest($3::int8[], $4::bytea[]) asked(at, ours) offset 0) pages`
 
 // sourceFile is an entry of one of the source's directories.
 type sourceFile struct {
@@ -234,126 +222,3 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 
 // mayBeLink reports whether PostgreSQL provides for that directory being elsewhere.
 func mayBeLink(name string) bool { return name == "pg_wal" || filepath.Dir(name) == "pg_tblspc" }
-
-// matchFiles leaves them on the disk, with the directories.
-func (m *mender) matchFiles(ctx context.Context, files []sourceFile) error {
-	var taken atomic.Int64
-	syncs := new(errgroup.Group)
-	syncs.SetLimit(syncsAtOnce)
-	group, ctx := errgroup.WithContext(ctx)
-	for range mendersAtOnce {
-		group.Go(func() error {
-			own := pgnode.Session{Config: m.src.Config}
-			defer own.Close()
-			return own.Use(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-				for i := int(taken.Add(1)); i <= len(files); i = int(taken.Add(1)) {
-					if err := m.matchFile(ctx, conn, files[i-1]); err != nil {
-						return fmt.Errorf("%s: %w", files[i-1].Name, err)
-					}
-					syncs.Go(func() error { return pgnode.SyncDir(m.DataPath(files[i-1].Name)) })
-				}
-				return nil
-			})
-		})
-	}
-	err := group.Wait()
-	for _, dir := range m.dirs {
-		syncs.Go(func() error { return pgnode.SyncDir(m.DataPath(dir)) })
-	}
-	return errors.Join(err, syncs.Wait())
-}
-
-// openFile makes sure of a plain file that is the server's. One that is so already is not touched; see placed.
-func (m *mender) openFile(path string) (*os.File, error) {
-	info, err := os.Lstat(path)
-	mode := m.Tools.FileMode(path)
-	if err == nil && info.Mode() == mode && m.Tools.Owns(info) {
-		return os.OpenFile(path, os.O_RDWR, 0)
-	}
-	if err == nil && (!info.Mode().IsRegular() || os.Chmod(path, mode) != nil) {
-		if err := os.RemoveAll(path); err != nil {
-			return nil, err
-		}
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, mode)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(m.Tools.Own(path), file.Chmod(mode)); err != nil { // whatever the umask
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// matchFile reads a tail to the file's end, as a plain copy would. The log covers whatever happens to it meanwhile.
-func (m *mender) matchFile(ctx context.Context, conn *pgx.Conn, f sourceFile) error {
-	file, err := m.openFile(m.DataPath(f.Name))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	for offsets := range slices.Chunk(f.pages, pagesAtOnce) {
-		if _, err := m.matchPages(ctx, conn, f.Name, file, offsets); err != nil {
-			return err
-		}
-	}
-	if f.tail == noTail {
-		return nil
-	}
-	end := f.Size
-	for at := f.tail; at < f.Size || end == noTail; {
-		offsets := make([]int64, min(pagesAtOnce, max(f.Size-at, 0)/m.src.pageSize+1))
-		for i := range offsets {
-			offsets[i], at = at, at+m.src.pageSize
-		}
-		if end, err = m.matchPages(ctx, conn, f.Name, file, offsets); err != nil {
-			return err
-		}
-		if end != noTail {
-			break
-		}
-	}
-	if info, err := file.Stat(); err != nil || info.Size() <= end {
-		return err
-	}
-	return file.Truncate(end)
-}
-
-// matchPages takes rising offsets. It stops where the source's file ends, and returns that place or else noTail.
-func (m *mender) matchPages(ctx context.Context, conn *pgx.Conn, name string, file *os.File, offsets []int64) (end int64, err error) {
-	r, page, tokens := parseRelationFile(name), make([]byte, m.src.pageSize), make([][]byte, len(offsets))
-	for i, at := range offsets {
-		// A page that cannot be read is fetched, like one that differs.
-		if n, err := file.ReadAt(page, at); n > 0 && (err == nil || err == io.EOF) {
-			tokens[i] = m.token(r, at, page[:n])
-		}
-	}
-	var length int64
-	var content []byte
-	end = noTail
-	rows, _ := conn.Query(ctx, pagesQuery, name, m.src.pageSize, offsets, tokens) // the rows carry the error
-	_, err = pgx.ForEachRow(rows, []any{&length, &content}, func() error {
-		at := offsets[0]
-		if offsets = offsets[1:]; end != noTail {
-			return nil
-		}
-		if length < m.src.pageSize {
-			end = at + length
-		}
-		m.fetched.Add(uint64(len(content)))
-		m.kept.Add(uint64(length) - uint64(len(content)))
-		_, err := file.WriteAt(content, at)
-		return err
-	})
-	return end, err
-}
-
-// token stands for a page in the comparison. One that was written and one that was replayed differ in their hints, so where it can
-// it is the position of the last change. Before progress.Start, no lost commit can have left a hint on it.
-func (m *mender) token(r relationFile, at int64, page []byte) []byte {
-	if r.main && int64(len(page)) == m.src.pageSize && pageLSN(page) != 0 && pageLSN(page) < m.sound && intact(page, uint32(r.part*m.src.pagesInFile+at/m.src.pageSize)) {
-		return slices.Clone(page[:pageLSNSize])
-	}
-	digest := sha256.Sum256(page)
-	return digest[:]
-}
