@@ -34,6 +34,7 @@ type host struct {
 	unstartable  bool   // for a reason other than its data
 	unreplayable bool   // it does not start until a rebuild has finished
 
+	distant  bool // its receiver is always seen connected, since a refusal takes so long
 	keeps    int  // entries of log, beyond what its quorum lacks; zero for all
 	broken   bool // its server does not start, and blames the data
 	disowned bool // it has a log, but no database to start
@@ -199,7 +200,7 @@ func (h *host) observe(node *cluster.Node) {
 	asked := h.clock()
 	status := &cluster.Status{
 		Flushed: h.position(), Replayed: h.position().LSN - cluster.LSN(h.server.backlog*entrySize),
-		Streaming: h.server.streaming, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
+		Streaming: h.server.streaming || h.distant && h.server.upstream != nil, Delayed: h.delayed && h.server.epoch == 0, Flushing: h.stalled && h.server.epoch != 0, Stirring: h.stirring,
 	}
 	status.Syncing, status.Busy, status.Stolen = status.Flushing, h.busy, h.stolen
 	if h.jammedAt != 0 {

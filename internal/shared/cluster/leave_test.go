@@ -340,3 +340,20 @@ func TestNoCopyBesideTheOldDataLosesACommit(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAStandbyThatIsOutrunIsRebuiltThoughItsReceiverSeemsToStream(t *testing.T) {
+	w, primary, standbys := guarded(t, 5)
+	away := standbys[0]
+	away.distant, away.stalled = true, true
+	for range 3 { // the others keep up
+		for range primary.keeps / 2 {
+			primary.append(primary.server.epoch)
+		}
+		w.runUntil(100*ms, func() bool { return false })
+	}
+	away.stalled = false
+	if !w.runUntil(5*time.Second, func() bool { return len(away.disk.log) >= primary.oldest() }) {
+		t.Fatal("it stays behind")
+	}
+	w.wantRebuilds(t, 1)
+}

@@ -238,8 +238,10 @@ func (n *Node) Observe(now, asked time.Time, status *Status) Output {
 		if b, old := status.Bulletin, s.status.Bulletin; n.reign != nil && b != nil && old != nil && b.ID != old.ID {
 			n.reign.beatAt = now // a change of settings is lost if the primary is, until the standbys have it
 		}
-		// A receiver counts as streaming until its request is refused, as one for an earlier epoch's log may be again and again.
-		streams := status.Streaming && (status.Flushed.Epoch == s.following || s.status.Flushed.LSN != 0 && status.Flushed.LSN > s.status.Flushed.LSN)
+		// A receiver counts as streaming until its request is refused, as one for an earlier epoch's log, or for log that is gone, may be again and again.
+		beat := n.upstream()
+		isKept := beat == nil || max(status.Flushed.LSN, s.settled.Position.LSN) >= beat.Oldest
+		streams := status.Streaming && (status.Flushed.Epoch == s.following && isKept || s.status.Flushed.LSN != 0 && status.Flushed.LSN > s.status.Flushed.LSN)
 		if s.status, s.observed = *status, now; news {
 			n.ackAgain()
 		}
