@@ -40,9 +40,9 @@ def connect(port, user="postgres"):
     return dial(host="127.0.0.1", port=port, user=user, password="secret", dbname="app")
 
 
-def admits(port):
+def admits(port, user="u0"):
     try:
-        return not connect(port, "u0").close()
+        return not connect(port, user).close()
     except psycopg.OperationalError:
         return False
 
@@ -86,10 +86,10 @@ try:
     (root / "proxy-credential").write_text(tool("credential").stdout)
     for n in 0, 1:
         start(f"proxy{n}", "proxy", f'[proxy]\nname = "proxy{n}"\nlisten = "127.0.0.1:{PORT + n}"\nhttp = ""\nbackend_tls.mode = "{mode}"')
-    time.sleep(1)
+    assert within(60, lambda: admits(PORT, "postgres") and admits(PORT + 1, "postgres")), "the proxies admit nobody"
     with connect(PORT) as owner:
         owner.execute("CREATE TABLE t (n int); GRANT ALL ON t TO PUBLIC;" + "".join(f"CREATE USER u{n} PASSWORD 'secret';" for n in range(6)))
-    time.sleep(1)
+    assert within(60, lambda: all(admits(PORT + 10 * n) for n in (1, 2, 3))), "a standby lacks the users"
     direct = [connect(PORT + 10 * n, "u0") for n in (1, 2, 3)]
     loads = [("SELECT", ["BEGIN", "INSERT INTO t VALUES (1)", "SELECT pg_sleep(0.02)", "COMMIT"], False), ("SELECT", ["SELECT n FROM t LIMIT 1"], True),
              ("SELECT pg_advisory_lock_shared(1)", ["INSERT INTO t VALUES (2)"], False), ("CREATE TEMP TABLE kept (n int)", ["INSERT INTO kept VALUES (1)"], False),
@@ -97,7 +97,7 @@ try:
     if os.environ.get("RESTART") or os.environ.get("BACK"):  # pinned sessions survive no switchover, and keep an old process
         loads = loads[:2]
     clients = [background(work, proxy, f"u{n}", *load) for proxy in (0, 1) for n, load in enumerate(loads)]
-    time.sleep(2)
+    assert within(60, lambda: len(done) >= 200 or errors) and not errors, errors
     listed = [line for line in tool("check", build=new).stdout.splitlines() if "direct" in line]
     assert len(listed) == 3 and all("shut out: 1 of" in line for line in listed), listed
     os.rename(shutil.copy(new, root / "next"), binary)
