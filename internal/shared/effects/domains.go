@@ -27,7 +27,7 @@ func (u *unit) noteDomain(version string) {
 	}
 }
 
-// ownTypes is those of an analysis's names that have a type of their own, in one state of a catalog.
+// ownTypes is those of an analysis's names that have a domain, in one state of a catalog.
 type ownTypes struct {
 	history *history
 	serial  uint32
@@ -48,7 +48,7 @@ func (f *Footprint) ownTypes() []ownType {
 		found = &ownTypes{history: c.history, serial: c.serial, byText: f.text != nil}
 		plain := f.text != nil && f.StaysWithinTables() && !f.RunsCode() && !AnyOf(f.Statements, Writes)
 		for _, name := range b.names {
-			if n := c.named(name); n.hasOwnType {
+			if n := c.named(name); n.hasOwnType && slices.ContainsFunc(n.types, c.isDomain) {
 				found.names = append(found.names, ownType{n, !plain || mayNameType(f.text, name, n.types)})
 			}
 		}
@@ -56,6 +56,8 @@ func (f *Footprint) ownTypes() []ownType {
 	}
 	return found.names
 }
+
+func (c *catalog) isDomain(o object) bool { return c.unit(o.Node).typing().Domain != 0 }
 
 var (
 	// wordAfterDot finds each word. The first group is the dot ahead of one, and the last a quote behind it.
@@ -98,7 +100,7 @@ func (f *Footprint) AppendDomains(domains []Domain) []Domain {
 	for _, n := range f.ownTypes() {
 		has := f.within(n.named)
 		for _, o := range n.types {
-			if has(o.Schema) && f.catalog.unit(o.Node).typing().Domain != 0 {
+			if has(o.Schema) && f.catalog.isDomain(o) {
 				domains = append(domains, Domain{uint32(o.Node.key()), f.catalog.unit(o.Node).typing().Domain, n.byRow})
 			}
 		}

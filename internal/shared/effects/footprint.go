@@ -26,11 +26,8 @@ type Footprint struct {
 	*Query
 	catalog *catalog
 	text    []byte
-	seeker  Seeker // nil once it has been asked
-
-	words    []string // in order; nil if any schema will do
-	role     string   // the schema that has the present name of the session's role
-	asOthers bool     // $user may stand for any role
+	seeker  Seeker  // nil once it has been asked
+	extent  *extent // nil if any schema will do
 }
 
 // Footprint takes the analysis of a text. Without a seeker, it is for any session.
@@ -43,67 +40,29 @@ func (f *Footprint) bounded() bool {
 	const longestSpelt = 16 << 10
 	seeker, b := f.seeker, f.basis.Load()
 	if f.seeker = nil; seeker == nil || b == nil || b.leads.anywhere || b.leads.spelt && len(f.text) > longestSpelt || f.catalog.schemas == nil {
-		return f.words != nil
+		return f.extent != nil
 	}
 	along := seeker.Sight()
 	if along == "" {
 		return false
 	}
-	if role, known := f.catalog.binding(loginOf(along)); known {
-		f.role = f.catalog.schemas.byHash[role.Name]
-	}
 	if b.leads.spelt {
 		along += " " + Spelling(f.text, seeker.Lexing())
 	}
-	if words, complete := appendWords(slices.Clone(b.leads.words), along); complete {
-		f.words, f.asOthers = sortedOnce(words), b.leads.asOthers && slices.Contains(words, "user") || slices.Contains(words, AnyRole)
-	}
-	return f.words != nil
+	f.extent = f.catalog.extentOf(along, &b.leads)
+	return f.extent != nil
 }
 
 // Has reports whether the statement may use an object in that schema, which need not exist yet.
-func (f *Footprint) Has(schema string) bool {
-	if !f.bounded() || onAnyPath(schema) || schema == f.role {
-		return true
-	}
-	if _, ofRole := slices.BinarySearch(f.catalog.RoleSchemas, schema); f.asOthers && (ofRole || !f.catalog.schemas.has(schema)) {
-		return true
-	}
-	words, _ := appendWords(make([]string, 0, 4), schema)
-	return !slices.ContainsFunc(words, func(word string) bool {
-		_, found := slices.BinarySearch(f.words, word)
-		return !found
-	})
-}
+func (f *Footprint) Has(schema string) bool { return !f.bounded() || f.extent.has(schema) }
 
 // Schemas lists those of the catalog's that the footprint has. It is nil if that is all, or too many to be worth telling apart.
+// The list must not be modified.
 func (f *Footprint) Schemas() []string {
-	const most = 64
 	if !f.bounded() {
 		return nil
 	}
-	index := f.catalog.schemas
-	if len(index.byWord[""]) > most || f.asOthers && len(f.catalog.RoleSchemas) > most {
-		return nil
-	}
-	schemas := append(make([]string, 0, 8), index.byWord[""]...)
-	if f.role != "" {
-		schemas = append(schemas, f.role)
-	}
-	if f.asOthers {
-		schemas = append(schemas, f.catalog.RoleSchemas...)
-	}
-	for _, word := range f.words {
-		for _, schema := range index.byWord[word] {
-			if f.Has(schema) {
-				schemas = append(schemas, schema)
-			}
-		}
-	}
-	if len(schemas) > most {
-		return nil
-	}
-	return sortedOnce(schemas)
+	return f.extent.list()
 }
 
 // Meets reports whether such a change could change what the statement does.

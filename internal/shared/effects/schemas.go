@@ -35,10 +35,12 @@ func onAnyPath(schema string) bool {
 	return notFloat == nil || notInteger == nil
 }
 
-// schemaIndex has the schemas of a catalog. It is immutable.
+// schemaIndex has the schemas of a catalog. Only extents changes.
 type schemaIndex struct {
 	byWord map[string][]string // by the last word of their names, and under "" those that are onAnyPath
 	byHash map[uint32]string   // see binding.Name
+
+	extents extents
 }
 
 func (x *schemaIndex) has(schema string) bool {
@@ -124,7 +126,7 @@ func (a *Analyzer) HasNamesakes(c *Changes) bool {
 func (f *Footprint) Along(c Changes) Changes {
 	c.In = nil
 	for _, name := range c.Names {
-		n, schemas := f.catalog.named(name), f.Schemas()
+		n, schemas := f.catalog.named(name), slices.Clone(f.Schemas())
 		schemas = slices.DeleteFunc(schemas, func(schema string) bool {
 			here := func(o object) bool { return f.catalog.homeOf(f.catalog.unit(o.Node)) == schema }
 			return !slices.ContainsFunc(n.relations, func(r *relation) bool { return r.Schema == schema }) &&

@@ -18,7 +18,7 @@ func (j *Attempt) FirstOutdated(db *catalog.Copy, early bool, steered func(*effe
 	for i, version := 0, db.Analyzer().Version(); i < len(j.relied); i++ {
 		on := &j.relied[i]
 		// A cursor's code, or a deferred trigger, goes by the path of a later moment.
-		if steered(on.query, on.text) && on.query.RunsCode() || on.underWay(db) || on.version != version && on.Changed(db) {
+		if on.query.RunsCode() && steered(on.query, on.text) || on.underWay(db) || on.version != version && on.Changed(db) {
 			return on
 		}
 		on.passage, on.fresh = passageAt(on.query, db), on.fresh && early

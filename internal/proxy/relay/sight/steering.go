@@ -97,7 +97,7 @@ func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64, forFoo
 		fromLogin, known = t.Analyzer.ServerPath(hash)
 	}
 	user, renamed := logins.User()
-	words := []string{effects.LoggedIn(logins.RoleOID()), user, renamed, fromLogin, t.Standing("search_path"), p.spelt, p.defined}
+	words := append(make([]string, 0, 16), effects.LoggedIn(logins.RoleOID()), user, renamed, fromLogin, t.Standing("search_path"), p.spelt, p.defined)
 	otherRole := slices.ContainsFunc(outline.Identity[:], t.Settings.Has)
 	if otherRole || t.Delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
