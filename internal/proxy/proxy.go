@@ -297,6 +297,7 @@ func (p *Proxy) setView(v control.View) {
 }
 
 func (p *Proxy) turn() time.Duration {
+	p.relay.NoteBusy(p.loop.Busy())
 	sleep := min(p.relay.Turn(), p.roles.Turn(world{p}.Now()))
 	p.watchHeap()
 	p.saveStanding()

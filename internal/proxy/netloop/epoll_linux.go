@@ -141,7 +141,9 @@ func (e *epoll) wait(d time.Duration) error {
 		return os.NewSyscallError("epoll_wait", err)
 	}
 	if e.loop.awake(); set == e.fd {
+		began := now
 		now = time.Since(e.started)
+		e.loop.busy.woke(began, now, timeout != 0)
 		e.polls++
 		e.backlog.begin(now)
 	}

@@ -74,6 +74,7 @@ type Loop struct {
 	plain      []byte // decrypted input, lent to handlers
 
 	keeping
+	busy busyMeter
 
 	flushLimit, lingerLimit time.Duration
 

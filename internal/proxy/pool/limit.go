@@ -47,6 +47,7 @@ type server struct {
 	findWaitersAt  time.Duration
 	stretch        float64       // how many times longer a statement takes for want of a core
 	covers         time.Duration // the time that the answer is of
+	busy           float64       // the part of its cores that is in use
 	crowding       float64       // over 1, it has more runnable backends than it needs
 }
 
@@ -172,6 +173,8 @@ func (s *Scheduler) Measured(node string, load control.Load, known bool) {
 	at.crowding += (own*own*load.Runnable/enough - at.crowding) * min(1, float64(at.covers)/float64(2*measureSoon))
 	if at.asked, at.full = false, known && load.Idle < 3*idleEnough && load.Runnable > cores; !known {
 		at.retry, at.crowding = s.facts.Now+measureRetry, 0
+	} else if load.Cores > 0 {
+		at.busy = 1 - load.Idle
 	}
 	for _, c := range s.classes {
 		if n := c.nodes[node]; n != nil && known {
@@ -235,4 +238,12 @@ func (s *Scheduler) stretched(d time.Duration, n *Node) time.Duration {
 
 func (s *Scheduler) isFull(at *server) bool {
 	return at.full && s.facts.Now-at.askedAt < 3*measureEvery
+}
+
+// PrimaryBusy returns the part of the primary's cores that was in use when it was last measured, or zero if it has not been.
+func (s *Scheduler) PrimaryBusy() float64 {
+	if at := s.servers[s.primary]; at != nil {
+		return at.busy
+	}
+	return 0
 }

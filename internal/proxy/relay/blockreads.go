@@ -59,7 +59,8 @@ func (s *Session) readToDelegate() (read singleRead, st *effects.Statement) {
 func (s *Session) mayDelegate() bool {
 	r, w := s.r, s.w
 	switch {
-	case !r.delegates.crowd.Large() && !r.cfg.AlwaysDelegates, !r.cfg.ReplicaReads || r.view.Share < 2 || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
+	case (!r.delegates.crowd.Large() || r.delegates.balance.Keeps(w.blockAt)) && !r.cfg.AlwaysDelegates:
+	case !r.cfg.ReplicaReads || r.view.Share < 2 || !r.serving() || r.holding(s.class.db) || !r.replicasKeepUp():
 	case s.class.Replicas.Waiting() > s.class.Replicas.Open()*r.cfg.StackDepth: // the blocks must end, for their backends to move there
 	case w.Status() != wire.InBlock || w.backendBlock != block.AsClients || w.flight.Open() || w.flight.Pending() > 0 || w.out.Len() > 0 || w.cancelled():
 	case w.snapshot || w.OpenedBy().Effects.Isolation == effects.Snapshot || s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault):

@@ -6,7 +6,7 @@ func (r *Relay) report() {
 		return
 	}
 	report := r.usage.Begin(&r.view, r.now, len(r.backends))
-	report.Busy, report.Traffic = r.Busy(""), r.traffic
+	report.Busy, report.Traffic = r.usage.Busy(r.now, r.rota.Gap(), func() int { return r.Busy("") }), r.traffic
 	if report.Brief = r.view.Draining && r.hasOnlyBriefWork(); r.drain() {
 		report.Drained = r.view.Epoch
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func (r *Relay) limits() deadline.Limits {
-	return deadline.Limits{Hold: r.cfg.Hold, Queue: r.cfg.QueueTimeout, Absence: r.starvation.Expected(r.now)}
+	return deadline.Limits{Hold: r.cfg.Hold, Queue: r.cfg.QueueTimeout, Absence: r.starvation.Expected(r.now) + r.rota.Gap()}
 }
 
 func (r *Relay) longWait() time.Duration  { return r.limits().LongWait() }
@@ -26,6 +26,26 @@ func (s *Session) timing() deadline.Request {
 	return deadline.Request{
 		Limits: r.limits(), Now: r.now, Frontier: &r.frontier, Clock: &w.clock, Client: &s.carried,
 		ReadyAt: s.readyAt, Since: w.since, Adopted: s.kept.Heir().WaitedEarlier(&w.clock), ForPrimary: w.wait == flow.ForPrimary || w.wait == flow.ForVerdict,
+	}
+}
+
+// checkSessions is the part of a sweep that is for those with work.
+func (r *Relay) checkSessions(elapsed time.Duration) {
+	elapsed, due := r.rota.Due(elapsed, sweepEvery, len(r.active), r.limits())
+	if !due {
+		return
+	}
+	r.usage.BeginSweep()
+	for i := len(r.active) - 1; i >= 0; i-- {
+		if i < len(r.active) {
+			s := r.active[i]
+			s.guarded(func() {
+				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == flow.ForInput {
+					s.shelve()
+					s.leaveAfterPreparing()
+				}
+			})
+		}
 	}
 }
 

@@ -63,6 +63,20 @@ func TestTimeInAQueueCountsTowardsTheWaitForAPrimary(t *testing.T) {
 	}
 }
 
+func TestHundredsInAQueueAreEachRefusedInTime(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	writers := w.newCrowd("u", insertRow, 900)
+	blockQueue(w)
+	writers.perTurn = 10
+	w.play(300*time.Millisecond, writers)
+	writers.perTurn, writers.owed = 0, 0
+	w.want("they are checked less often", w.relay.rota.Gap() > sweepEvery, true)
+	w.play(w.relay.cfg.Hold, writers)
+	if writers.refused != len(writers.members) || len(w.relay.active) != 1 || writers.longestRefused > w.relay.limits().HoldLimit()+2*sweepEvery {
+		t.Errorf("%+v", writers.outcome)
+	}
+}
+
 // A host can fail by stages, so that a connection breaks while the lease still runs.
 func TestTheWaitForAVerdictCountsFromTheStartOfTheOutage(t *testing.T) {
 	for _, before := range [][]string{nil, {"begin", insertRow}} {

@@ -25,7 +25,9 @@ type delegate struct {
 type delegates struct {
 	list []*delegate
 	blockread.Errands
-	crowd blockread.Crowd
+	crowd   blockread.Crowd
+	balance blockread.Balance
+	thread  float64 // see NoteBusy
 }
 
 // delegate parks the session until a replica has answered its read, or none will.
@@ -54,8 +56,11 @@ func (s *Session) delegate(read singleRead) {
 	own.wake()
 }
 
-// countCrowd samples how many clients are waiting.
-func (r *Relay) countCrowd(elapsed time.Duration) {
+// NoteBusy takes the part of the time for which the relay's thread has lately been at work.
+func (r *Relay) NoteBusy(part float64) { r.delegates.thread = part }
+
+// weighDelegation samples how many clients are waiting, and whether the thread or the primary is the shorter of time.
+func (r *Relay) weighDelegation(elapsed time.Duration) {
 	const plenty = 64
 	waiting := 0
 	for i := 0; i < len(r.active) && waiting < plenty; i++ {
@@ -64,6 +69,7 @@ func (r *Relay) countCrowd(elapsed time.Duration) {
 		}
 	}
 	r.delegates.crowd.Sample(waiting, elapsed)
+	r.delegates.balance.Sample(r.delegates.thread, r.sched.PrimaryBusy(), elapsed)
 }
 
 // leaveToOwner stands for a delegate's queueing for the primary, where its owner has a backend.

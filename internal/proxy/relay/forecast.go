@@ -26,8 +26,8 @@ func (s *Session) rehearse() {
 	if outline == 0 || w.listing.Listed() || w.history.Recovered() {
 		return
 	}
-	kind := forecast.Kind{Database: s.class.Database, Schema: s.class.db.Analyzer().Version(), Outline: outline}
-	r := f.Ended(kind, s.r.now, func() *generated.Rehearsal {
+	kind := forecast.Kind{Database: s.class.Database, Outline: outline}
+	r := f.Ended(kind, s.class.db.Analyzer().Version(), s.r.now, func() *generated.Rehearsal {
 		scope := s.scope(s.told.Lexing)
 		scope.Sight = s.sight()
 		return w.listing.Trail.Rehearsal(&w.values, scope)

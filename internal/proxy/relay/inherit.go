@@ -33,7 +33,10 @@ var resetIdleTimeout = wire.AppendText(nil, wire.Query, "RESET "+control.IdleSes
 func (r *Relay) liftIdleTimeouts() {
 	for _, b := range r.backends {
 		pinned := b.State == pool.Busy && len(b.users) == 1 && (b.users[0].w == nil || !b.users[0].w.started)
-		if value, _ := b.settings.Get(control.IdleSessionTimeout); login.ParseTimeout(value) > 0 && (b.State == pool.Idle || pinned) && b.queue.Len() == 0 && b.cancels == 0 {
+		if b.State != pool.Idle && !pinned || b.queue.Len() > 0 || b.cancels > 0 {
+			continue
+		}
+		if value, _ := b.settings.Get(control.IdleSessionTimeout); login.ParseTimeout(value) > 0 {
 			if b.settings.Delete(control.IdleSessionTimeout); !pinned {
 				b.enter(pool.Busy)
 			}

@@ -9,8 +9,11 @@ import (
 // mayParseLater reports whether the Parse at the cursor, of size n, need not wait for a backend.
 func (s *Session) mayParseLater(n int, q *effects.Query) bool {
 	w := s.w
-	return s.backend == nil && w.Status() != wire.Failed && !w.journal.Verifying() && placing.MayParseLater(q, w.journal.In[w.Pos()+n:]) &&
-		(w.stalled || s.r.serving() && placing.Stalled(&s.class.Primary, &w.request, s.r.now))
+	return s.backend == nil && s.meetsStall() && w.Status() != wire.Failed && !w.journal.Verifying() && placing.MayParseLater(q, w.journal.In[w.Pos()+n:])
+}
+
+func (s *Session) meetsStall() bool {
+	return s.r.serving() && placing.Stalled(&s.class.Primary, &s.w.request, s.r.now) || s.w.stalled
 }
 
 // onlyPrepared reports whether the backend has parsed and described statements outside a block, and done nothing else.
@@ -35,7 +38,7 @@ func (s *Session) leaveAfterPreparing() {
 // leaveStalledPool lets a session that waits for a backend go on, if it only prepares a statement.
 func (s *Session) leaveStalledPool() {
 	w := s.w
-	if rest := w.unread(); !w.Script.Active() && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
+	if rest := w.unread(); s.meetsStall() && !w.Script.Active() && len(rest) > 0 && rest[0] == wire.Parse && w.query != nil && s.mayParseLater(wire.Size(rest), w.query) {
 		w.stalled = true
 		s.wake()
 	}

@@ -36,11 +36,11 @@ import (
 	"holdfast/internal/proxy/relay/commit"
 	"holdfast/internal/proxy/relay/config"
 	"holdfast/internal/proxy/relay/cursors"
+	"holdfast/internal/proxy/relay/deadline"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/expiry"
 	"holdfast/internal/proxy/relay/feed"
 	"holdfast/internal/proxy/relay/fence"
-	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/forecast"
 	"holdfast/internal/proxy/relay/listen"
 	"holdfast/internal/proxy/relay/login"
@@ -181,6 +181,7 @@ type Relay struct {
 	switchover  switchover.Drain
 	journals    replay.Ledger
 	nextSweep   time.Duration
+	rota        deadline.Rota
 	nextLookups time.Duration
 
 	tokens  commit.Tokens
@@ -320,19 +321,8 @@ func (r *Relay) sweep(elapsed time.Duration) {
 	if !r.serving() && r.now > r.frontier.Heard()+r.holdLimit()-time.Second {
 		r.abandonSilentPrimary()
 	}
-	r.usage.BeginSweep()
-	r.countCrowd(elapsed)
-	for i := len(r.active) - 1; i >= 0; i-- {
-		if i < len(r.active) {
-			s := r.active[i]
-			s.guarded(func() {
-				if s.checkDeadline(elapsed); !s.closed && s.w != nil && s.w.wait == flow.ForInput {
-					s.shelve()
-					s.leaveAfterPreparing()
-				}
-			})
-		}
-	}
+	r.weighDelegation(elapsed)
+	r.checkSessions(elapsed)
 	if r.serving() {
 		r.openGate()
 	}

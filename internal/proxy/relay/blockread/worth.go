@@ -25,6 +25,23 @@ func (c *Crowd) Sample(waiting int, elapsed time.Duration) {
 // Large reports whether there are enough to share frontier requests.
 func (c *Crowd) Large() bool { return c.large }
 
+// Balance is the part of the blocks whose reads stay on the primary for the sake of the proxy's thread, where a moved one costs about twice as much.
+type Balance struct{ kept float64 }
+
+// Sample takes the parts of the time for which the thread and the primary's cores have lately been busy, and the time since the last.
+// It moves towards the point at which the thread has room, or at least as much as the primary.
+func (b *Balance) Sample(thread, primary float64, elapsed time.Duration) {
+	const room, plain, swing = 0.8, 0.1, time.Second
+	excess := max(-1, min(1, (thread-max(room, primary))/plain))
+	b.kept = max(0, min(1, b.kept+excess*float64(min(elapsed, swing/10))/float64(swing)))
+}
+
+// Keeps reports whether the block that began at that moment is among them. One whose reads ran on both sides would wait for each in turn.
+func (b *Balance) Keeps(began time.Duration) bool {
+	const scatter = 0x9e3779b97f4a7c15
+	return float64(uint64(began)*scatter>>32) < b.kept*(1<<32)
+}
+
 // Habits has what a class's blocks have gone on to do, by the shape of their first read.
 type Habits struct{ writes map[uint64]uint8 }
 

@@ -44,3 +44,26 @@ func TestBlocksThatSoonWriteStayOnThePrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsStayOnThePrimaryOnlyForAFullerThread(t *testing.T) {
+	var b Balance
+	kept := func() (percent int) {
+		for i := range 10_000 {
+			if b.Keeps(time.Duration(i) * 37 * time.Microsecond) {
+				percent++
+			}
+		}
+		return (percent + 50) / 100
+	}
+	for _, step := range []struct {
+		thread, primary float64
+		sweeps, percent int
+	}{{0.7, 0.1, 500, 0}, {0.95, 1, 500, 0}, {1, 0.5, 50, 50}, {0.9, 0.9, 500, 50}, {1, 0.5, 500, 100}, {0.5, 0.5, 100, 0}} {
+		for range step.sweeps {
+			b.Sample(step.thread, step.primary, 10*time.Millisecond)
+		}
+		if kept() != step.percent {
+			t.Errorf("after %+v it keeps %d%%", step, kept())
+		}
+	}
+}

@@ -10,7 +10,7 @@ import "time"
 // Limits is what the settings allow at one moment.
 type Limits struct {
 	Hold, Queue time.Duration // the longest waits for a primary and for a backend
-	Absence     time.Duration // see Starvation.Expected
+	Absence     time.Duration // how late a check may be: see Starvation and Rota
 }
 
 // LongWait is one that has used a good part of a request's time.

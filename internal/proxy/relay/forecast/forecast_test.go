@@ -4,7 +4,10 @@ import (
 	"maps"
 	"strconv"
 	"testing"
+	"time"
 
+	"holdfast/internal/proxy/generated"
+	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/effects"
 )
 
@@ -33,5 +36,28 @@ func TestOnlyALaterWriteOfAnotherSessionOvertakes(t *testing.T) {
 	f.Writes(other, write)
 	if f.Writes(one, write); !f.Overtaken(&r, one, tables) {
 		t.Error("its own write has hidden another's")
+	}
+}
+
+func TestConstantMigrationsBringFewRehearsalsAndLoseNoCount(t *testing.T) {
+	const blocks = 10_000
+	var f Forecast
+	kind, rehearsed, cause := Kind{"app", 1}, 0, replay.ShowsGenerated
+	end := func(schema int, now time.Duration) {
+		stage := func() *generated.Rehearsal { return &generated.Rehearsal{Cause: cause, At: &effects.Query{}} }
+		if r := f.Ended(kind, effects.Version(schema), now, stage); r != nil {
+			rehearsed++
+			f.Rehearsed(kind, r)
+		}
+	}
+	for i := range blocks {
+		end(i, time.Duration(i)*time.Millisecond)
+	}
+	if rehearsed > 100 || f.Total() != blocks {
+		t.Errorf("%d rehearsals have counted %d blocks", rehearsed, f.Total())
+	}
+	cause = ""
+	if end(blocks, time.Minute); f.Total() != blocks {
+		t.Error("a block is counted though the schema now lets it be replayed")
 	}
 }

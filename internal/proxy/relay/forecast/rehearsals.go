@@ -12,30 +12,46 @@ import (
 // Kind is what those have in common.
 type Kind struct {
 	Database string
-	Schema   effects.Version
 	Outline  uint64 // see generated.Values
 }
 
 type rehearsals struct {
 	verdicts map[Kind]*verdict
 	running  int
-	paidTo   time.Duration // each rehearsal moves this on by rehearseEvery
+	first    allowance
+	again    allowance // after a change of the schema, which seldom bears on them
 }
 
 type verdict struct {
+	schema       effects.Version // of its latest rehearsal
 	begun, known bool
 	waiting      uint64 // the blocks that have ended before it was known
 	shape        Shape  // without a Reason if they can be replayed
 }
 
-const (
-	rehearseEvery = 50 * time.Millisecond
-	mostAtOnce    = 1000
-	mostVerdicts  = 1 << 14
-)
+const mostVerdicts = 1 << 14
+
+// allowance paces rehearsals, which take a few milliseconds each.
+type allowance struct{ paidTo time.Duration }
+
+func (a *allowance) take(now, every time.Duration, mostAtOnce int) bool {
+	if a.paidTo > now+time.Duration(mostAtOnce)*every {
+		return false
+	}
+	a.paidTo = max(a.paidTo, now) + every
+	return true
+}
+
+// isDue takes a rehearsal's allowance. Until there is one, a verdict of an earlier schema stands.
+func (f *rehearsals) isDue(v *verdict, schema effects.Version, now time.Duration) bool {
+	if !v.begun {
+		return f.first.take(now, 50*time.Millisecond, 1000)
+	}
+	return v.known && v.schema != schema && f.again.take(now, 500*time.Millisecond, 50)
+}
 
 // Ended counts a block of that kind. If that must be rehearsed it calls stage, and returns what the caller is to run and give to Rehearsed.
-func (f *Forecast) Ended(k Kind, now time.Duration, stage func() *generated.Rehearsal) *generated.Rehearsal {
+func (f *Forecast) Ended(k Kind, schema effects.Version, now time.Duration, stage func() *generated.Rehearsal) *generated.Rehearsal {
 	v := f.verdicts[k]
 	if v == nil {
 		if f.verdicts == nil || len(f.verdicts) >= mostVerdicts {
@@ -44,15 +60,15 @@ func (f *Forecast) Ended(k Kind, now time.Duration, stage func() *generated.Rehe
 		v = new(verdict)
 		f.verdicts[k] = v
 	}
+	var r *generated.Rehearsal
+	if f.isDue(v, schema, now) {
+		if r = stage(); r != nil {
+			f.running++
+		}
+		*v = verdict{schema: schema, begun: true, known: r == nil, waiting: v.waiting}
+	}
 	v.waiting++
-	if f.settle(v); v.begun || f.paidTo > now+mostAtOnce*rehearseEvery {
-		return nil
-	}
-	v.begun, f.paidTo = true, max(f.paidTo, now)+rehearseEvery
-	r := stage()
-	if r != nil {
-		f.running++
-	}
+	f.settle(v)
 	return r
 }
 

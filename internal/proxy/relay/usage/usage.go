@@ -17,6 +17,7 @@ type Reports struct {
 
 	locksUntil time.Duration // for control.Usage.Locks, which should not change with each lock
 	pinWaiters int           // as of the last sweep
+	countedAt  time.Duration // see Busy
 }
 
 // LockInUse says that a session has an advisory lock.
@@ -59,7 +60,16 @@ func (u *Reports) Begin(view *control.View, now time.Duration, held int) control
 	return control.Usage{Grant: view.Grant, Held: held, Wanted: u.peak, Locks: now < u.locksUntil, Backends: make([]control.Backend, 0, held)}
 }
 
+// Busy returns the number of transactions for it. They are counted, which looks at every session, unless the last had some and that count may still stand.
+func (u *Reports) Busy(now, stands time.Duration, count func() int) int {
+	if u.last.Busy > 0 && now-u.countedAt < stands {
+		return u.last.Busy
+	}
+	u.countedAt = now
+	return count()
+}
+
 // Sent follows it.
 func (u *Reports) Sent(report control.Usage, now time.Duration) {
-	*u = Reports{last: report, at: now, locksUntil: u.locksUntil, pinWaiters: u.pinWaiters}
+	*u = Reports{last: report, at: now, locksUntil: u.locksUntil, pinWaiters: u.pinWaiters, countedAt: u.countedAt}
 }
