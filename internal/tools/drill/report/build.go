@@ -187,7 +187,9 @@ func (r *Report) measureGaps(record *history.Record) {
 		outages = failoverGaps(outages, record.Faults)
 	}
 	for i := range record.Ops {
-		if op := &record.Ops[i]; op.First > 0 && op.Hazard == history.Ordinary && slices.ContainsFunc(outages, func(g gap) bool { return g.interrupts(op) }) && !record.LostProxy(op) {
+		op, code := &record.Ops[i], record.Failures[record.Ops[i].ID].Code
+		interrupts := func(g gap) bool { return g.interrupts(op, code) }
+		if op.Hazard == history.Ordinary && slices.ContainsFunc(outages, interrupts) && !record.LostProxy(op) {
 			r.countRescue(op)
 		}
 	}
@@ -208,9 +210,10 @@ func failoverGaps(gaps []gap, faults []history.Fault) (kept []gap) {
 
 // interrupts reports whether the transaction had done work before the outage
 // and had not ended. The midpoint stands for "before", since the last write may
-// have been acknowledged a little ahead of the failure.
-func (g gap) interrupts(op *history.Op) bool {
-	return op.First < (g.from+g.to)/2 && op.Done > g.from
+// have been acknowledged a little ahead of the failure. One that is told
+// to try again was interrupted, even if it was in its first statement.
+func (g gap) interrupts(op *history.Op, code string) bool {
+	return op.Done > g.from && (op.First > 0 && op.First < (g.from+g.to)/2 || code == "40001" && op.Sent < g.to)
 }
 
 func (r *Report) countRescue(op *history.Op) {

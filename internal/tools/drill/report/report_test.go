@@ -67,6 +67,16 @@ func TestTheShareOfReplicasIsThatOfTheProxiesCounters(t *testing.T) {
 	}
 }
 
+func TestTheRescuesAddUpAndAgreeWithTheErrors(t *testing.T) {
+	record := outage()
+	record.Ops = append(record.Ops, history.Op{ID: 9100, Kind: history.Survey, Due: 1001 * ms, Sent: 1001 * ms, Done: 1300 * ms, Outcome: history.Refused})
+	record.Failures[9100] = history.Failure{Code: "40001"}
+	const want = "1 of 4 (1 of 1 plain, 0 of 1 that had seen a generated id, 0 of 2 at repeatable read)"
+	if r := Build(record); r.describeRescues() != want || r.Errors["40001"] != 3 {
+		t.Errorf("rescued %s, with errors %v", r.describeRescues(), r.Errors)
+	}
+}
+
 func TestAStallIsNoRescue(t *testing.T) {
 	record := outage()
 	for i := range record.Ops {

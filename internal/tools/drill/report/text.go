@@ -37,7 +37,7 @@ func (r *Report) figures() []figure {
 		{"p99 back to normal after", r.P99NormalAfter.String()},
 		{"Throughput", fmt.Sprintf("%.0f a second for %.0f s; p50 %v, p99 %v", r.TPS, r.Seconds, r.P50, r.P99)},
 		{"Reads served by replicas", onReplicas},
-		{"Open transactions rescued", fmt.Sprintf("%v; having seen a generated id, %v; repeatable read, %v", r.Ordinary, r.Generated, r.Repeatable)},
+		{"Open transactions rescued", r.describeRescues()},
 	}
 	if r.OtherZonesWait > 0 {
 		figures = append(figures, figure{"Longest wait outside a lost zone", r.OtherZonesWait.String()})
@@ -58,6 +58,24 @@ func (r *Report) figures() []figure {
 }
 
 func (r Rescue) String() string { return fmt.Sprintf("%d of %d", r.Rescued, r.Interrupted) }
+
+// describeRescues gives the sum, and then its parts.
+func (r *Report) describeRescues() string {
+	var all Rescue
+	var parts []string
+	for _, part := range []struct {
+		Rescue
+		name string
+	}{{r.Ordinary, "plain"}, {r.Generated, "that had seen a generated id"}, {r.Repeatable, "at repeatable read"}} {
+		if all.add(part.Rescue); part.Interrupted > 0 {
+			parts = append(parts, part.String()+" "+part.name)
+		}
+	}
+	if len(parts) == 0 {
+		return "none was interrupted"
+	}
+	return fmt.Sprintf("%v (%s)", all, strings.Join(parts, ", "))
+}
 
 func describeErrors(counts map[string]int) string {
 	if len(counts) == 0 {
