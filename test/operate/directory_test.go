@@ -38,8 +38,9 @@ local shop /^trusted          trust
 `
 
 // startDirectory runs OpenLDAP, in which each of those users has the password "secret".
-func startDirectory(t *testing.T, server *testkit.Certificate, users ...string) (url string, pid int) {
-	dir, addr := testkit.Dir(t), testkit.Addr(testkit.Ports(t, 1))
+func startDirectory(t *testing.T, server *testkit.Certificate, users ...string) (url, secureURL string, pid int) {
+	dir, port := testkit.Dir(t), testkit.Ports(t, 2)
+	url, secureURL = "ldap://"+testkit.Addr(port), "ldaps://"+testkit.Addr(port+1)
 	conf, entries := filepath.Join(dir, "slapd.conf"), "dn: dc=example\nobjectClass: domain\ndc: example\n\n"
 	testkit.Must(t, os.WriteFile(conf, fmt.Appendf(nil, `include /etc/ldap/schema/core.schema
 include /etc/ldap/schema/cosine.schema
@@ -60,17 +61,17 @@ directory %s
 	if output, err := load.CombinedOutput(); err != nil {
 		t.Fatalf("slapadd, of Debian's slapd: %v\n%s", err, output)
 	}
-	slapd := testkit.Command(t, "/usr/sbin/slapd", "-f", conf, "-h", "ldap://"+addr, "-d", "0")
+	slapd := testkit.Command(t, "/usr/sbin/slapd", "-f", conf, "-h", url+" "+secureURL, "-d", "0")
 	testkit.Must(t, slapd.Start())
 	t.Cleanup(func() { _, _ = slapd.Process.Kill(), slapd.Wait() })
 	testkit.Eventually(t, "slapd listens", func() error {
-		conn, err := net.Dial("tcp", addr)
+		conn, err := net.Dial("tcp", testkit.Addr(port+1))
 		if err == nil {
 			conn.Close()
 		}
 		return err
 	})
-	return "ldap://" + addr, slapd.Process.Pid
+	return url, secureURL, slapd.Process.Pid
 }
 
 type issuer struct {
@@ -96,8 +97,8 @@ func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
 	t.Parallel()
 	ctx, authority, issuer, forger := testkit.LongContext(t), testkit.NewAuthority(t), startIssuer(t), startIssuer(t)
 	forger.Server = issuer.Server
-	directory, slapd := startDirectory(t, authority.Issue(t, "ldap"), "ann", "reader", "outsider", "ghost")
-	sockets := testkit.Dir(t)
+	directory, secureDirectory, slapd := startDirectory(t, authority.Issue(t, "ldap"), "ann", "reader", "outsider", "ghost")
+	sockets, down := testkit.Dir(t), "ldaps://"+testkit.Addr(testkit.Ports(t, 1))
 	hba := filepath.Join(sockets, "hba.conf")
 	testkit.Must(t, os.WriteFile(hba, []byte(vouchedRules), 0o600))
 	c := testkit.StartCluster(t, local.Options{Proxies: 1, Configure: func(member string, f *config.File) {
@@ -105,6 +106,7 @@ func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
 		ldap := config.LDAP{URLs: []string{directory}, StartTLS: true, CA: authority.CertFile, UserDN: "uid=$username,dc=example"}
 		if member != "db1" { // which is the first primary
 			ldap.UserDN, ldap.BaseDN, ldap.BindDN, ldap.BindPassword = "", "dc=example", "uid=reader,dc=example", "secret"
+			ldap.URLs, ldap.StartTLS = []string{secureDirectory, down}, false
 		}
 		f.Agent.Logins = config.Logins{Trust: []string{"127.0.0.1", "local"}, LDAP: ldap, OAuth: config.OAuth{Issuer: issuer.URL, Audience: "postgres", RoleClaim: "roles"}}
 	}})
