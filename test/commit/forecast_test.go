@@ -44,7 +44,7 @@ func TestTheForecastListsWhatAFailoverWouldRefuse(t *testing.T) {
 
 // differing show something that every run makes anew, or only seem to.
 var differing = []generating{
-	{name: "the wall clock", refused: replay.RepliesDiffer, before: []string{"Query insert into stamp values ('a', clock_timestamp()) returning at"}},
+	{name: "a sum with the wall clock", refused: replay.RepliesDiffer, before: []string{"Query insert into stamp values ('a', clock_timestamp() + '1 s') returning at"}},
 	{name: "the wall clock, unseen", before: []string{"Query insert into stamp values ('a', clock_timestamp()) returning v, at is null, at < 'infinity'"}},
 	{name: "chance in a query", refused: replay.RepliesDiffer, before: []string{insertOne, "Run select md5(r::text) from (select random() r) x | Sync"}},
 	{name: "the xid", refused: replay.RepliesDiffer, before: []string{"Query insert into stamp values ('b') returning xmin"}},
@@ -63,20 +63,23 @@ var differing = []generating{
 	{name: "the newest id", refused: replay.RepliesDiffer, before: []string{"Query insert into t (v) values ('a')", "Query select sum(id) from t"}},
 }
 
-func TestWhatIsMadeAnewDiffers(t *testing.T) { replayEach(t, differing) }
+func TestWhatIsMadeAnewDiffers(t *testing.T) { replayEach(t, slices.Concat(differing, stamps)) }
 
 // timedLock is MediaWiki's, whose reply a replay repeats.
 var timedLock = generating{name: "the time of a lock", before: []string{"Query select case when pg_try_advisory_lock(5) then clock_timestamp() end", insertOne}}
 
 // unforeseen are the traps whose outcome only a server can tell.
-var unforeseen = []string{"a trigger sends some rows elsewhere", "a trigger replaces the value", "its sequence was restarted", "no right to the column"}
+var unforeseen = []string{
+	"a trigger sends some rows elsewhere", "a trigger replaces the value", "its sequence was restarted", "no right to the column",
+	"a trigger replaces its stamp", "a stamp after the update", "a cascade's stamp",
+}
 
 // The other tests have a failover meet these same transactions.
 func TestTheForecastAgreesWithAFailover(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin, console := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, strings.Replace(r.DSN(0), "/app", "/holdfast", 1))
 		is18 := has18(t, admin)
-		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps, []generating{timedLock}), func(c generating) bool {
+		cases := slices.DeleteFunc(slices.Concat(keeping, differing, traps, stamps, []generating{timedLock}), func(c generating) bool {
 			return c.needs18 && !is18 || slices.Contains(unforeseen, c.name)
 		})
 		schemas := "alter default privileges grant all on tables to public; alter default privileges grant usage on sequences to public;"

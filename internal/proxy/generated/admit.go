@@ -25,6 +25,7 @@ type sequences struct {
 	lateDraws []uint32 // and on which a cursor or a deferred trigger still may
 	lateReads bool     // one of those may still call currval
 	madeUUID7 bool     // one that the backend may have stored would be greater than any that is kept
+	madeStamp bool     // the same
 }
 
 // span is the least and the greatest kept value of a sequence.
@@ -65,7 +66,7 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 		return replay.HiddenClock
 	case overlap(v.drawn, kept), overlap(p.rest.Sequences, kept):
 		return replay.ValuesReordered
-	case p.keepsUUID7 && (v.madeUUID7 || p.rest.Fresh&effects.StoresUUID7 != 0):
+	case (p.keepsUUID7 || p.keepsStamp) && (v.madeUUID7 || p.rest.Fresh&effects.StoresUUID7 != 0), p.keepsStamp && (v.madeStamp || p.makesStamp()):
 		return replay.ValuesReordered
 	case differs && (unseen || p.rest.Flags&effects.ReadsSequence != 0), len(kept) > 0 && v.lateReads:
 		return replay.HiddenCurrval
@@ -76,6 +77,9 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 	}
 	return ""
 }
+
+// makesStamp reports whether the statement may store a stamp that is not kept.
+func (p *Plan) makesStamp() bool { return p.rest.Fresh&effects.StoresWallClock != 0 && p.stamp == "" }
 
 // answers reports whether Lent or the backend gives the right values to the calls of a statement. What that keeps and draws itself may come before them or after.
 func (q *sequences) answers(reads []read, kept, draws []uint32) bool {
@@ -102,6 +106,7 @@ func (q *sequences) follow(p *Plan) {
 	}
 	if !p.storesNothing {
 		q.drawn, q.madeUUID7 = union(q.drawn, rest.Sequences), q.madeUUID7 || rest.Fresh&effects.StoresUUID7 != 0
+		q.madeStamp = q.madeStamp || p.makesStamp()
 	}
 	if rest.Flags&effects.Deferred != 0 && rest.RunsCode || rest.IsCursor {
 		q.lateReads = q.lateReads || rest.Flags&effects.ReadsSequence != 0 || rest.Unseen || rest.IsCursor && len(p.reads) > 0

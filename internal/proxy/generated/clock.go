@@ -11,7 +11,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-const wholeTime = "pg_catalog.timestamptz"
+const (
+	wholeTime = "pg_catalog.timestamptz"
+
+	zonelessLayout = "2006-01-02 15:04:05.999999"
+	timeLayout     = zonelessLayout + "-07"
+)
 
 // keywordTypes is in the order of SQLValueFunctionOp.
 var keywordTypes = [...]string{"", "pg_catalog.date", "pg_catalog.timetz", "pg_catalog.timetz", wholeTime, wholeTime, "time", "time", "timestamp", "timestamp"}
@@ -30,7 +35,7 @@ func (m *planner) clockType(n *pg.Node) string {
 	return keywordTypes[keyword.Op]
 }
 
-func (p *Plan) timeText() string { return p.time.UTC().Format("2006-01-02 15:04:05.999999-07") }
+func (p *Plan) timeText() string { return p.time.UTC().Format(timeLayout) }
 
 func (m *planner) keepTime(n *pg.Node) {
 	if as := m.clockType(n); as != "" && !m.time.IsZero() {

@@ -118,8 +118,8 @@ func (in *insertion) listColumns() {
 // sources returns that of a column's value in each of the rows, or nil for a row that has none.
 func (in *insertion) sources(i int) (sources []*source) {
 	c := in.columns[i]
-	byDefault := &source{sequences: in.table.SequencesOf(c.Name), uuid7: c.UUID7}
-	if c.Sequence == 0 && !c.MakesUUID() {
+	byDefault := &source{sequences: in.table.SequencesOf(c.Name), uuid7: c.UUID7, stamp: c.Stamp}
+	if c.Sequence == 0 && !c.MakesUUID() && !c.Stamp {
 		byDefault = nil
 	}
 	for _, row := range in.rows {
@@ -153,7 +153,7 @@ func (in *insertion) sourceInFrom(column *pg.Node) *source {
 			continue
 		}
 		for _, target := range inner.TargetList {
-			if s := in.sourceOf(target.GetResTarget().Val); s != nil && s.sequences == nil && !s.uuid7 && target.GetResTarget().Name == lastName(fields) {
+			if s := in.sourceOf(target.GetResTarget().Val); s != nil && s.sequences == nil && !s.uuid7 && !s.stamp && target.GetResTarget().Name == lastName(fields) {
 				s.inFrom = true
 				return s
 			}
@@ -166,7 +166,7 @@ func (in *insertion) sourceInFrom(column *pg.Node) *source {
 func sortsBy(q *pg.SelectStmt, i int) bool {
 	return slices.ContainsFunc(q.SortClause, func(key *pg.Node) bool {
 		name := lastName(key.GetSortBy().Node.GetColumnRef().GetFields())
-		return name == "" || name == q.TargetList[i].GetResTarget().Name || name == "nextval" || name == "coalesce" || effects.MakesUUID(name)
+		return name == "" || name == q.TargetList[i].GetResTarget().Name || name == "nextval" || name == "coalesce" || effects.MakesUUID(name) || effects.IsWallClock(name)
 	})
 }
 
@@ -211,6 +211,7 @@ func (in *insertion) keepColumn(i int) {
 
 // keepOrDraw takes the values of those of a column's sources that there are, which are all like s, or nil.
 func (in *insertion) keepOrDraw(i int, s *source, sources []*source, values []value, last bool) {
+	s.timeType = in.table.TimeType(in.columns[i].place)
 	if texts := in.keep(s, values, last); texts != nil {
 		in.fill(i, sources, texts)
 	} else if in.query == nil && len(s.sequences) == 1 {

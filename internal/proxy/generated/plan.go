@@ -2,12 +2,14 @@ package generated
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/probe"
 )
 
 // Plan is how one statement runs in a transaction that keeps values.
@@ -38,6 +40,8 @@ type Plan struct {
 	lendsClock     bool // its code reads the time, and can be given the kept one
 	needsTime      bool // for a value that it has shown
 	keepsUUID7     bool
+	keepsStamp     bool
+	stamp, stamped string // what its trigger is lent, for that column
 	showsUnkept    bool
 	failed         bool
 }
@@ -123,6 +127,9 @@ func (p *Plan) LentTime() string {
 	if p == nil || !p.lendsClock {
 		return ""
 	}
+	if p.stamp != "" {
+		return p.timeText() + probe.StampMark + p.stamp
+	}
 	return p.timeText()
 }
 
@@ -135,6 +142,7 @@ type planner struct {
 	changed bool
 	times   map[string]*pg.Node // the kept one, by type
 	top     *pg.InsertStmt      // the statement itself, if it is one
+	written *pg.RangeVar        // see writtenOnce
 	reply   reply
 	forRest []func() // turn the new tree into one that has only the effects of Plan.rest
 }
@@ -187,6 +195,7 @@ func (m *planner) analyzeRest(tree *pg.Node) {
 	if stmts := m.scope.Analyze(text, m.scope.Lexing).Statements; len(stmts) == 1 {
 		m.rest = &stmts[0]
 		m.lendsClock = m.keepsTime && !m.NoBlock && !m.time.IsZero() && m.rest.Flags&effects.TransactionTime != 0 && m.scope.TakesLentClock(text)
+		m.lendStamp(text)
 	} else {
 		m.failed = true
 	}
@@ -201,6 +210,7 @@ func (m *planner) keepShown(tree *pg.Node) {
 	m.keepCalls(calls)
 	m.sureToDraw(tree.GetSelectStmt())
 	for n := range find[any](tree) {
+		m.written = cmp.Or(m.written, writtenOnce(n))
 		switch n := n.(type) {
 		case *pg.InsertStmt:
 			m.insert(n)

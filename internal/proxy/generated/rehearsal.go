@@ -149,11 +149,12 @@ func (r *Rehearsal) attempt() (differs bool) {
 	for _, st := range r.all {
 		r.At, v.passedTime = st.Query, v.passedTime || st.Effects.Flags&effects.TransactionTime != 0
 		text, rest := st.Text, st.Effects
+		m.stamped = ""
 		if p := r.plan(st.Statement); p != nil {
 			if r.Cause = cmp.Or(p.Refusal(), v.Admit(p)); r.Cause != "" {
 				return false
 			}
-			if rest = p.rest; p.rewritten != nil {
+			if rest, m.stamped = p.rest, p.stamped; p.rewritten != nil {
 				text = p.rewritten
 			}
 			v.Answered()

@@ -25,6 +25,8 @@ func (v value) exists() bool { return v.data != nil }
 func (v value) identity() string {
 	if n, ok := v.integer(); ok {
 		return strconv.FormatInt(n, 10)
+	} else if fullTime.Match(v.data) {
+		return string(v.data)
 	}
 	return v.uuid().String()
 }

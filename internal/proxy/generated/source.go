@@ -15,19 +15,23 @@ import (
 // source is a call or a default whose value becomes that of a column, unchanged.
 type source struct {
 	call        *pg.Node // nil for a default
-	sequences   []uint32 // it draws on one of these; with none it makes a UUID
+	sequences   []uint32 // it draws on one of these; with none it makes a UUID or a stamp
 	conditional bool     // it comes last in a COALESCE, so the column may have another value
 	inFrom      bool     // it is in a query of one row, from which an INSERT selects
 	uuid7       bool     // its UUIDs have the time in them, and ascend
+	stamp       bool
+	timeType    string // of the column that has shown that
 }
 
 func (s *source) like(other *source) bool {
-	return slices.Equal(s.sequences, other.sequences) && s.uuid7 == other.uuid7
+	return slices.Equal(s.sequences, other.sequences) && s.uuid7 == other.uuid7 && s.stamp == other.stamp
 }
 
 // sort puts values into the order in which a source has given them, if that is known. Random ones could have had any.
 func (m *planner) sort(s *source, values []value) bool {
 	switch {
+	case s.stamp:
+		return false
 	case s.uuid7:
 		slices.SortFunc(values, func(a, b value) int { return cmp.Compare(a.identity(), b.identity()) })
 	case s.sequences != nil:
@@ -41,7 +45,9 @@ func (m *planner) sort(s *source, values []value) bool {
 }
 
 func (s *source) typeName() string {
-	if s.sequences == nil {
+	if s.stamp {
+		return "timestamptz"
+	} else if s.sequences == nil {
 		return "uuid"
 	}
 	return "int8"
@@ -60,6 +66,8 @@ func (m *planner) sourceOf(n *pg.Node) *source {
 	switch name, args := m.called(n); {
 	case effects.MakesUUID(name) && len(args) == 0:
 		return &source{call: n, uuid7: name == effects.UUID7}
+	case effects.IsWallClock(name) && len(args) == 0:
+		return &source{call: n, stamp: true, timeType: "timestamptz"}
 	case name == "nextval" && len(args) == 1:
 		if sequences := m.sequencesOf(args[0], m.Bind); len(sequences) > 0 {
 			return &source{call: n, sequences: sequences}
@@ -139,15 +147,17 @@ func (m *planner) readBack(s *source, only bool) []value {
 // keep notes that a source is to give the values again, and returns their texts, or nil if they cannot be its own.
 // last says that it has surely given those, in that order, and no others.
 func (m *planner) keep(s *source, values []value, last bool) (texts []string) {
-	if s.uuid7 && len(values) > 0 && !m.keepsTime { // or they would be older than their transaction
+	if (s.uuid7 || s.stamp) && len(values) > 0 && !m.keepsTime { // or they would be older than their transaction
 		m.needsTime = true
 		return nil
 	}
 	d := draw{sequences: s.sequences, last: last}
 	for _, v := range values {
-		if n, ok := v.integer(); ok && s.sequences != nil {
+		if stamp := v.stamp(s.timeType); s.stamp && stamp != "" {
+			texts = append(texts, stamp)
+		} else if n, ok := v.integer(); ok && s.sequences != nil {
 			d.values, texts = append(d.values, n), append(texts, strconv.FormatInt(n, 10))
-		} else if id := v.uuid(); id != uuid.Nil && s.sequences == nil {
+		} else if id := v.uuid(); id != uuid.Nil && s.sequences == nil && !s.stamp {
 			texts = append(texts, id.String())
 		} else {
 			m.showsUnkept = true
@@ -158,6 +168,7 @@ func (m *planner) keep(s *source, values []value, last bool) (texts []string) {
 		m.kept = append(m.kept, d)
 	}
 	m.keepsUUID7 = m.keepsUUID7 || s.uuid7 && texts != nil
+	m.keepsStamp = m.keepsStamp || s.stamp && texts != nil
 	return texts
 }
 
@@ -211,6 +222,7 @@ func (m *planner) update(n *pg.UpdateStmt) {
 		if s == nil {
 			continue
 		}
+		s.timeType = table.TimeType(table.Place(set.Name))
 		switch values, loose := m.reply.of(origin{table: n.Relation, place: table.Place(set.Name)}); {
 		case len(values) == 0:
 		case len(values) > 1 || loose || !m.shown.completed || m.Effects.RunsCode || set.Indirection != nil:

@@ -42,8 +42,14 @@ func allAnew(names []string) (a anew) {
 type mock struct {
 	scope    effects.Scope
 	keepsNow bool
+	stamped  string          // the column for which the statement's trigger is lent a stamp
 	lastval  bool            // differs
 	stored   map[string]anew // by table
+}
+
+// triggered returns the columns that a table's triggers make anew.
+func (m *mock) triggered(schema, table string, inserts bool) anew {
+	return allAnew(slices.DeleteFunc(m.scope.TriggersAnew(schema, table, inserts), func(column string) bool { return strings.EqualFold(column, m.stamped) }))
 }
 
 // visible is what the names in an expression may mean.
@@ -68,7 +74,7 @@ func (v visible) rows(tree *pg.Node) anew {
 		return v.returning(n.InsertStmt.Relation, v.inserted(n.InsertStmt), nil, n.InsertStmt.ReturningList)
 	case *pg.Node_UpdateStmt:
 		table, within := n.UpdateStmt.Relation, v.with(n.UpdateStmt.WithClause).from(n.UpdateStmt.FromClause)
-		stored := slices.Concat(within.columns(n.UpdateStmt.TargetList), allAnew(v.scope.TriggersAnew(table.Schemaname, table.Relname, false)))
+		stored := slices.Concat(within.columns(n.UpdateStmt.TargetList), v.triggered(table.Schemaname, table.Relname, false))
 		return within.returning(table, stored, nil, n.UpdateStmt.ReturningList)
 	case *pg.Node_DeleteStmt:
 		return v.with(n.DeleteStmt.WithClause).returning(n.DeleteStmt.Relation, nil, n.DeleteStmt.UsingClause, n.DeleteStmt.ReturningList)
@@ -208,7 +214,7 @@ func (v visible) inserted(n *pg.InsertStmt) (stored anew) {
 			stored = append(stored, anewColumn{name: column, differs: true})
 		}
 	}
-	return slices.Concat(stored, allAnew(v.scope.TriggersAnew(schema, name, true)), v.columns(n.OnConflictClause.GetTargetList()))
+	return slices.Concat(stored, v.triggered(schema, name, true), v.columns(n.OnConflictClause.GetTargetList()))
 }
 
 func quoted(schema, name string) string {

@@ -1,4 +1,4 @@
-// Package generated lets a replay keep the sequence values, random UUIDs and transaction time that its client has seen.
+// Package generated lets a replay keep the sequence values, UUIDs and times that its client has seen.
 //
 // A first run only keeps the rows of the statements that may generate one. A replay works out which call or default
 // gave each value in them, and runs a text that has the value in its place. That is a run which PostgreSQL could have
@@ -36,7 +36,9 @@ func Matters(st *effects.Statement) bool {
 	return generates(st) || st.Flags&(effects.ReadsSequence|effects.TransactionTime|effects.CopyIn) != 0
 }
 
-func generates(st *effects.Statement) bool { return len(st.Sequences) > 0 || st.MakesUUID }
+func generates(st *effects.Statement) bool {
+	return len(st.Sequences) > 0 || st.MakesUUID || st.Fresh&effects.StoresWallClock != 0
+}
 
 // Ticket stands for a statement whose replies are wanted. Those of neighbours are consecutive, and zero is for none.
 type Ticket int32
@@ -175,7 +177,7 @@ func (v *Values) Rewind(told int) {
 			v.size -= len(e.rows)
 			e.replies = replies{} // a new primary may give these values to others
 		}
-		if e.detach(); len(e.rows) > 0 && (e.Effects.Keepable || e.Effects.MakesUUID || e.Effects.Flags&effects.ReadsSequence != 0) {
+		if e.detach(); len(e.rows) > 0 && (e.Effects.Keepable || e.Effects.MakesUUID || e.Effects.Fresh&effects.StoresWallClock != 0 || e.Effects.Flags&effects.ReadsSequence != 0) {
 			v.keepsShown = true
 		}
 		if !v.keepsTime && showsTime(e.rows, v.time) {

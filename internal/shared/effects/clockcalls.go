@@ -10,15 +10,18 @@ import (
 
 // A replay can give its time to PL/pgSQL by the search path: see probe.LendClock. This file tells whether that is enough.
 
-// clockCalls are the functions of probe.ClockSchema.
-var clockCalls = []string{"now", "transaction_timestamp"}
+// lentCalls are the functions of probe.ClockSchema, and clockCalls those that give the transaction's time.
+var (
+	clockCalls = []string{"now", "transaction_timestamp"}
+	lentCalls  = append([]string{"clock_timestamp", "statement_timestamp"}, clockCalls...)
+)
 
 // TakesLentClock reports whether a statement reads the transaction's time only by such calls, all made while it runs and under
 // the session's search path, and cannot tell that this has changed. It parses, and may run on any thread.
 func (s Scope) TakesLentClock(statement []byte) bool {
 	c := s.catalog
 	w, src := walker{analysis: newAnalysis(c), top: &Statement{}}, newSource(sqltext.Scanner{Text: statement, Dialect: s.Lexing.Dialect()}, c, nil)
-	if c.Builtins == "" || slices.ContainsFunc(clockCalls, func(name string) bool { return len(c.named(name).functions) > 0 }) ||
+	if c.Builtins == "" || slices.ContainsFunc(lentCalls, func(name string) bool { return len(c.named(name).functions) > 0 }) ||
 		!w.run(src) || w.top.Kind != Plain || w.top.IsCursor || w.startsAtBind(w.parse(src)) {
 		return false
 	}
@@ -36,9 +39,7 @@ func (s Scope) TakesLentClock(statement []byte) bool {
 
 // startsAtBind reports whether a statement only reads some tables. Its Bind may then call a stable function, to leave partitions out.
 func (w *walker) startsAtBind(tree *pg.Node) bool {
-	return slices.ContainsFunc(w.Uses, func(id nodeID) bool { return id.kind() == ofRelation }) && !contains([]*pg.Node{tree}, func(node any) bool {
-		return is[*pg.InsertStmt](node) || is[*pg.UpdateStmt](node) || is[*pg.DeleteStmt](node) || is[*pg.MergeStmt](node)
-	})
+	return slices.ContainsFunc(w.Uses, func(id nodeID) bool { return id.kind() == ofRelation }) && countWrites(tree) == 0
 }
 
 // heedsPath reports whether code may read or set the search path, or leave a cursor that runs after it has been put back.

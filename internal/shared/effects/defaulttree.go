@@ -52,6 +52,8 @@ func (l *loader) readDefault(tree []byte) (_ Column, isCurrval bool) {
 	switch name := l.builtinCalled(e); {
 	case (name == "nextval" || name == "currval") && len(e.args[0].datum) == 8:
 		return Column{Sequence: uint32(binary.NativeEndian.Uint64(e.args[0].datum))}, name == "currval"
+	case wallClocks[name]:
+		return Column{Stamp: true}, false
 	case l.makesUUID(e):
 		return Column{UUID: name != UUID7, UUID7: name == UUID7}, false
 	case e.tag == "COERCEVIAIO" && parseOID(e.fields["resulttype"]) == typeText && l.makesUUID(e.args[0]):

@@ -33,6 +33,8 @@ const (
 	StoresAsGiven
 	// StoresUUID7 means that it may put such a UUID into a row or a setting. A new one is greater than all before it.
 	StoresUUID7
+	// StoresWallClock means the same of a value of clock_timestamp() or statement_timestamp().
+	StoresWallClock
 )
 
 // wallClocks read the time without being of TransactionTime.
@@ -240,7 +242,9 @@ func (w *walker) freshUse() (use FreshUse) {
 	switch {
 	case !w.keepsAnything():
 		return 0
-	case w.Flags&TransactionTime != 0 || w.reached.wallClock:
+	case w.reached.wallClock:
+		use = StoresClock | StoresFresh | StoresWallClock
+	case w.Flags&TransactionTime != 0:
 		use = StoresClock | StoresFresh
 	case len(w.Sequences) > 0 || w.top.MakesUUID:
 		use = StoresFresh

@@ -16,6 +16,7 @@ type Column struct {
 	Sequence uint32 `json:"q,omitempty"` // its default is exactly the next value of this one
 	UUID     bool   `json:"u,omitempty"` // or exactly a random UUID
 	UUID7    bool   `json:"7,omitempty"` // or exactly one of version 7
+	Stamp    bool   `json:"w,omitempty"` // or exactly the wall clock's time
 	Clock    string `json:"t,omitempty"` // or this SQL, which depends only on the transaction's time
 	Computed bool   `json:"c,omitempty"` // it is computed from the others
 }
@@ -301,10 +302,7 @@ var returnsRow = regexp.MustCompile(`(?i)\breturn\b\s*([^;]*?)\s*;`)
 func (t *Target) MayReplace(column string) bool {
 	return slices.ContainsFunc(t.triggers(), func(function nodeID) bool {
 		body := t.catalog.bodyOf(function).PLpgSQL
-		return body == "" || assignsField(sqltext.Scanner{Text: []byte(body)}, column) ||
-			slices.ContainsFunc(returnsRow.FindAllStringSubmatch(body, -1), func(m []string) bool {
-				return !slices.Contains([]string{"new", "old", "null"}, strings.ToLower(m[1]))
-			})
+		return body == "" || replacesField(body, column)
 	})
 }
 

@@ -14,6 +14,8 @@ const (
 	ClockSchema = "pg_toast_temp_holdfast"
 	// ClockSetting has a ClockProof.
 	ClockSetting = "holdfast.time"
+	// StampMark may follow the time in that, and then what clock_timestamp() and statement_timestamp() give a trigger of the statement's own table.
+	StampMark = "|"
 )
 
 // ClockProof is a time, behind 64 digits which show that a proxy has given it to this backend. Otherwise any role could backdate what a trigger stores.

@@ -9,11 +9,11 @@ import (
 
 // These commands install and remove probe.ClockSchema. A database has it wherever it has the event trigger.
 
-var spellClock = strings.NewReplacer("SCHEMA", probe.ClockSchema, "SETTING", probe.ClockSetting, "SECRET_FILE", secretFile, "SECRET_LENGTH", strconv.Itoa(secretLength)).Replace
+var spellClock = strings.NewReplacer("SCHEMA", probe.ClockSchema, "SETTING", probe.ClockSetting, "MARK", probe.StampMark, "SECRET_FILE", secretFile, "SECRET_LENGTH", strconv.Itoa(secretLength)).Replace
 
 var (
 	// clockState tells whether all of it is there, and whether any of it is.
-	clockState = spellClock(`(select count(*) = 2 from pg_proc where proname in ('now', 'transaction_timestamp') and pronamespace = to_regnamespace('SCHEMA')),
+	clockState = spellClock(`(select count(*) = 4 from pg_proc where proname in ('now', 'transaction_timestamp', 'clock_timestamp', 'statement_timestamp') and pronamespace = to_regnamespace('SCHEMA')),
   to_regnamespace('SCHEMA') is not null`)
 
 	dropClock = spellClock(`drop schema if exists SCHEMA cascade;`)
@@ -21,10 +21,11 @@ var (
 	// Default privileges may have let a role create there, or have kept some from the functions.
 	createClock = spellClock(`set local allow_system_table_mods = on; create schema SCHEMA;
 create function SCHEMA.now() returns timestamptz language sql stable security definer set search_path = pg_catalog, pg_temp as $$
-  select substr(proof, 65)::timestamptz from current_setting('SETTING', true) proof where (case
+  select split_part(substr(proof, 65), 'MARK', 1)::timestamptz from current_setting('SETTING', true) proof where (case
     when left(proof, 64) = encode(sha256(convert_to(pg_read_file('SECRET_FILE', 0, SECRET_LENGTH, true) || concat(' time ', pg_backend_pid(), ' ', substr(proof, 65)), 'UTF8')), 'hex')
     then 'now()' else 'the_kept_time()' end)::regprocedure is not null $$;
 create function SCHEMA.transaction_timestamp() returns timestamptz language sql stable as 'select SCHEMA.now()';
+` + createStamp("clock_timestamp", "volatile") + createStamp("statement_timestamp", "stable") + `
 do $$ declare role regrole; begin
   for role in select grantee from (select proacl, proowner from pg_proc where pronamespace = 'SCHEMA'::regnamespace
       union all select nspacl, nspowner from pg_namespace where nspname = 'SCHEMA') objects, aclexplode(proacl) where grantee not in (0, proowner) loop
@@ -33,3 +34,11 @@ do $$ declare role regrole; begin
 end $$;
 revoke all on schema SCHEMA from public; grant usage on schema SCHEMA to public; grant execute on all functions in schema SCHEMA to public;`)
 )
+
+// createStamp makes a function that gives the real time unless a stamp is lent. now() checks the proof, which covers that too.
+func createStamp(name, volatility string) string {
+	return `create function SCHEMA.` + name + `() returns timestamptz language sql ` + volatility + ` set search_path = pg_catalog, pg_temp as $$
+  select case when coalesce(stamp, '') = '' then ` + name + `()
+    when (case when pg_trigger_depth() = 1 and SCHEMA.now() is not null then 'now()' else 'the_kept_time()' end)::regprocedure is not null then stamp::timestamptz end
+  from split_part(current_setting('SETTING', true), 'MARK', 2) stamp $$;`
+}
