@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,18 +40,63 @@ func TestPromisesHoldWhenWorkersDie(t *testing.T) {
 	})
 }
 
-// Only about one in a hundred of those schedules comes to this.
+// A session that has been taken over has its later locks retaken after a failover. Only about one in a hundred of those schedules comes to this.
 func TestAWorkersSuccessorRetakesLocks(t *testing.T) {
-	seeded.Each(t, 24, []string{"taken over", "locks retaken"}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
+	playAroundALock(t, "locks retaken", func(w *world, a, b *client, step int) {
+		a.proxy.replaceWorker()
+		a.do(tryContested)
+		w.killPrimary()
+		w.pass(step * step)
+		a.do(readRow)
+		b.do(tryContested)
+		retaken, visited := a.proxy.relay.Snapshot().Counters.LocksRetaken == 1, w.term.visited
+		if retaken == visited || a.gone != visited || (b.contested == 1) != visited {
+			w.failf("a direct connection came first: %t; retaken: %t; the holder is gone: %t; its rival has the lock %d times", visited, retaken, a.gone, b.contested)
+		}
+		a.do(freeContested)
+		b.do(freeContested)
+	})
+}
+
+// No lock outlives its worker, since another session can have it until the successor is up. The death comes before a failover, or in any part of the retaking.
+func TestNoSessionGoesOnWithoutTheLockThatItsWorkerHeld(t *testing.T) {
+	playAroundALock(t, "ended by 08006", func(w *world, a, b *client, step int) {
+		if a.do(tryContested); a.contested != 1 {
+			w.failf("the lock was not taken")
+		}
+		if step > 0 {
+			w.killPrimary()
+			w.passUntil(func() bool { return !w.dead })
+			w.pass(2 * (step - 1))
+		}
+		ended := w.seen["ended by 08006"]
+		a.proxy.replaceWorker()
+		w.passUntil(func() bool { return a.gone })
+		if b.do(tryContested); w.seen["ended by 08006"] != ended+1 || b.contested != 1 {
+			w.failf("the holder should have 08006, and its rival the lock, which it holds %d times", b.contested)
+		}
+		b.do(freeContested)
+	})
+}
+
+// killPrimary is an outage in which each backend hangs up, so that its locks may be retaken.
+func (w *world) killPrimary() {
+	w.outage(20 * time.Millisecond)
+	w.silent = false
+	for _, s := range w.servers {
+		s.hungUp = s.hungUp || s.node == w.primary
+	}
+}
+
+func playAroundALock(t *testing.T, wanted string, play func(w *world, a, b *client, step int)) {
+	seeded.Each(t, 24, []string{"taken over", wanted}, func(t *testing.T, seed uint64, seen seeded.Totals) uint64 {
 		w := newWorld(t, seed, seen)
 		w.workersDie, w.provesDeaths = true, w.oneIn(2)
-		return stage(w, seed, func(w *world, a, _ *client, step int) {
+		w.builtin, w.gateLimit = false, time.Second // or the lock may rightly be given up, as after a direct connection's commit
+		return stage(w, seed, func(w *world, a, b *client, step int) {
+			w.otherWriters = math.MaxInt32
 			a.do(readRow)
-			a.proxy.replaceWorker()
-			a.do(tryContested)
-			w.outage(0)
-			w.pass(step * step)
-			a.do(freeContested)
+			play(w, a, b, step)
 		})
 	})
 }
