@@ -23,6 +23,7 @@ type Stage struct {
 	Logins map[string]map[string]string
 
 	clients map[string]*Client
+	drawn   string
 }
 
 // Client returns a client that has connected, or nil.
@@ -42,7 +43,11 @@ func (s *Stage) Close() {
 //	disconnect              drop the connection
 //	cancel [wrong]          send a cancel request, with the right key or a wrong one
 //	await SQL               repeat a query until it returns true
+//	draw SQL                run a query of one value that may vary. DRAWN stands for that, in the reply and in later steps
 func (s *Stage) Do(step Step) (Replies, error) {
+	if s.drawn != "" {
+		step.Text = strings.ReplaceAll(step.Text, "DRAWN", s.drawn)
+	}
 	verb, rest, _ := strings.Cut(step.Text, " ")
 	if verb == "connect" {
 		parameters := map[string]string{}
@@ -78,6 +83,12 @@ func (s *Stage) Do(step Step) (Replies, error) {
 		return nil, Cancel(s.DSNs[len(s.DSNs)-1], request)
 	case "await":
 		return await(client, rest)
+	case "draw":
+		replies, err := client.Do("Query " + rest)
+		if i := slices.IndexFunc(replies, func(r Reply) bool { return r.Type == "DataRow" }); i >= 0 {
+			s.drawn, replies[i].Brief = replies[i].Brief, "DRAWN"
+		}
+		return replies, err
 	}
 	return client.Do(step.Text)
 }
