@@ -1,6 +1,10 @@
 package lifesigns
 
-import "testing"
+import (
+	"testing"
+
+	"holdfast/internal/shared/control"
+)
 
 func TestSilenceIsAKillOnlyIfNothingCanHaveBeenLost(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -19,6 +23,9 @@ func TestSilenceIsAKillOnlyIfNothingCanHaveBeenLost(t *testing.T) {
 		l.Received(make([]byte, c.unread))
 		if l.HungUp(c.orderly, true); l.MayHaveKeptLocks(false) != c.want {
 			t.Errorf("%s: a claim should be allowed: %v", name, c.want)
+		}
+		if killed := l.Doubt(control.Backend{}, 0, control.Claim{}).Claim.Killed; killed != (c.want && c.orderly) {
+			t.Errorf("%s: its claim says that it was killed: %v", name, killed)
 		}
 	}
 }
