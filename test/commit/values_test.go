@@ -98,6 +98,8 @@ var keeping = []generating{
 		"Query insert into doc (v) values ('a') returning id", "Query insert into child (parent) values (41)", "Query update doc set v = 'b' where id = 41",
 		"Run select u, at from doc where doc.id = $1 limit 1 <- 0x0000000000000029 | Sync"}},
 	{name: "read back by value", before: []string{"Query insert into doc (v) values ('a')", "Query select * from doc where v = 'a'"}, stored: "Query select * from doc"},
+	{name: "read back together", admin: "create table line (like doc including all)", stored: "Query select * from line order by id", before: []string{
+		"Run insert into line (v) values ($1), ($1) <- a | Sync", "Run select * from line where v in ($1) limit 21 offset $2 <- a 0 | Sync"}},
 	{name: "an unseen default agrees with now", before: []string{"Query select now()", "Query insert into doc (v) values ('right now')"},
 		after:  []string{"Run insert into doc (v) select $1 <- a | Sync", "Query insert into stamp values ('b', current_timestamp); update doc set at = transaction_timestamp() where v = 'a'"},
 		stored: "Query select distinct at from doc", holds: oneTime},
@@ -184,6 +186,9 @@ var otherRows = []generating{
 		"Query set timezone = 'Asia/Tokyo'", "Query select u from doc where at = 'Jan 1 2020'"}},
 	{name: "another key", before: []string{"Query insert into doc (v) values ('a') returning id", "Query select u from doc where id = -1"}},
 	{name: "one of two", before: []string{"Query insert into doc (v) values ('old')", "Query select u from doc where v = 'old' order by id limit 1"}},
+	{name: "the new row is skipped", before: []string{"Query insert into doc (v) values ('old')", "Query select u from doc where v = 'old' order by id desc offset 1"}},
+	{name: "as many rows, but not the same", holds: "select count(distinct u) = 3 from doc",
+		before: []string{"Query insert into doc (id, v) values (5, 'old'), (6, 'new')", "Query select id, u from doc where v = 'old' order by id"}},
 	{name: "changed since", before: []string{"Query insert into doc (v) values ('old')", "Query update doc set v = 'new' where id > 0", "Query select u from doc where v = 'old'"}},
 	{name: "overwritten", before: []string{"Query insert into doc (id) values (5)", "Query insert into stamp select u from doc where id = 5",
 		"Query update doc set u = '00000000-0000-4000-8000-000000000001' where id = 5", "Query select u from doc where id = 5", "Query delete from doc where id = 5"}},

@@ -18,6 +18,7 @@ const (
 	byUnit       = "./internal/proxy/generated "
 	bySimulation = "./internal/proxy/relay/simulation TestKeptIDs"
 	byFailover   = "./test/commit TestReplayKeepsGeneratedValues/pg18/"
+	byStamps     = "./test/commit TestWhatIsMadeAnewDiffers/pg18/"
 	byForms      = "./test/commit TestReplayFindsValuesWithinReplies/pg18/"
 )
 
@@ -45,7 +46,7 @@ var valueRules = []mutation{
 	{"proxy/generated/insert.go", "(in.query == nil || s.inFrom) && len(values) != len(sources)", "false", byFailover + "some_rows_were"},
 	{"proxy/generated/tree.go", "'one row too many'", "null", byFailover + "a_trigger_sends"},
 	{"proxy/generated/readback.go", "matches[i] && in.has(row, key, keys[i])", "keys != nil", byFailover + "another_key"},
-	{"proxy/generated/readback.go", " && n.LimitCount == nil", "", byFailover + "one_of_two"},
+	{"proxy/generated/readback.go", "limit > int64(e.selected)", "limit > 0", byFailover + "one_of_two"},
 	{"proxy/generated/readback.go", " && tree.GetUpdateStmt() == nil", "", byFailover + "changed_since"},
 	{"proxy/generated/readback.go", "!in.leavesAlone(tree, st, columns) || ", "", byFailover + "overwritten"},
 	{"proxy/generated/readback.go", " && in.onlyScalars(slices.Concat(n.TargetList, n.SortClause))", "", byFailover + "an_empty_set"},
@@ -53,6 +54,12 @@ var valueRules = []mutation{
 	{"proxy/generated/readback.go", "Relation) && !st.RunsCode", "Relation)", byFailover + "a_trigger_moves"},
 	{"proxy/generated/readback.go", " || in.table.CodeMayChange(e.Query)", "", byFailover + "a_function_moves"},
 	{"proxy/generated/readback.go", `!strings.Contains(set.Name, ".")`, `strings.Contains(set.Name, "path")`, byFailover + "another_time_zone"},
+	{"proxy/generated/readback.go", "known && offset == 0", "known && offset >= 0", byFailover + "the_new_row_is_skipped"},
+	{"proxy/generated/readback.go", "all = all && in.has(row, place, v)", "all = all && (row > 0 || in.has(row, place, v))", byFailover + "as_many_rows"},
+	{"proxy/generated/admit.go", "v.madeStamp || p.makesStamp())", "p.makesStamp())", byStamps + "an_unseen_stamp_came"},
+	{"proxy/generated/admit.go", " || p.makesStamp()):", "):", byStamps + "an_unseen_stamp_beside"},
+	{"shared/effects/stamps.go", ` && replacesField(body, column)`, " && false", byStamps + "a_trigger_replaces"},
+	{"shared/control/pgservices/clock.go", "pg_trigger_depth() = 1 and ", "", byStamps + "a_cascade"},
 	{"proxy/generated/form.go", " && slices.Equal(cuts, shortest.FindSubmatchIndex(text))", " && shortest != nil", byForms + "a_text_that_can"},
 	{"proxy/generated/form.go", `c.name != "" && lastCalled(fields, c.name) == i`, `c.name != ""`, byForms + "a_key_that_comes"},
 	{"proxy/generated/form.go", `!bytes.HasPrefix(v.data, []byte("0"))`, "false", byForms + "a_text_that_is"},

@@ -20,7 +20,7 @@ type selection struct {
 	reply reply
 	from  *pg.RangeVar
 	equal map[int]value // what its WHERE clause requires of columns, by their places
-	whole bool          // that is all it requires, and one row has met it
+	whole bool          // that is all it requires, and the reply has every row that has met it
 }
 
 // selectedLater returns a column's values in the rows that have a source, if later queries have shown them.
@@ -31,8 +31,11 @@ func (in *insertion) selectedLater(i int, sources []*source) (values []value) {
 		return nil
 	}
 	selections, found := in.selections(append([]string{c.Name}, in.table.Key...)), slices.Clone(sources)
+	if !slices.Contains(sources, nil) {
+		values = in.selectedTogether(c.place, sources[0], selections)
+	}
 	for row, s := range sources {
-		if s == nil {
+		if s == nil || len(values) == len(sources) {
 			continue
 		}
 		if v := in.selected(row, c.place, selections); v != nil {
@@ -121,16 +124,16 @@ var dated = regexp.MustCompile(`^\s*\d{1,4}[-/:.]\d`)
 
 func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
 	s := selection{entry: e, reply: reply{in.traceColumns(n, e.Bind, in.table), e.rows, e.Bind}, from: n.FromClause[0].GetRangeVar(), equal: map[int]value{}}
-	s.whole = e.oneRow && !e.moreRows && len(column(e.rows, nil, 0)) == 1 && // the tag counts only the last Execute's
-		!e.Effects.Secured && n.LimitCount == nil && n.LimitOffset == nil && n.DistinctClause == nil && in.onlyScalars(slices.Concat(n.TargetList, n.SortClause))
+	s.whole = !e.moreRows && len(column(e.rows, nil, 0)) == e.selected && // the tag counts only the last Execute's
+		!e.Effects.Secured && skipsNone(n, e) && n.HavingClause == nil && n.DistinctClause == nil && in.onlyScalars(slices.Concat(n.TargetList, n.SortClause))
 	for terms := []*pg.Node{n.WhereClause}; len(terms) > 0 && n.WhereClause != nil; terms = terms[1:] {
 		if and := terms[0].GetBoolExpr(); and.GetBoolop() == pg.BoolExprType_AND_EXPR {
 			terms = append(terms, and.Args...)
 			continue
 		}
 		term := terms[0].GetAExpr()
-		place, v := in.table.Place(lastName(term.GetLexpr().GetColumnRef().GetFields())), given(term.GetRexpr(), e.Bind)
-		if term.GetKind() == pg.A_Expr_Kind_AEXPR_OP && lastName(term.Name) == "=" && place >= 0 && v.data != nil && s.equal[place].data == nil {
+		place, v := in.table.Place(lastName(term.GetLexpr().GetColumnRef().GetFields())), given(equated(term), e.Bind)
+		if place >= 0 && v.data != nil && s.equal[place].data == nil {
 			s.equal[place] = v
 		} else {
 			s.whole = false
@@ -139,11 +142,47 @@ func (in *insertion) selectionOf(e entry, n *pg.SelectStmt) selection {
 	return s
 }
 
+// equated returns the right side of =, or of IN with one value.
+func equated(term *pg.A_Expr) *pg.Node {
+	switch list := term.GetRexpr().GetList().GetItems(); {
+	case lastName(term.GetName()) != "=":
+	case term.Kind == pg.A_Expr_Kind_AEXPR_OP:
+		return term.Rexpr
+	case term.Kind == pg.A_Expr_Kind_AEXPR_IN && len(list) == 1:
+		return list[0]
+	}
+	return nil
+}
+
+// skipsNone reports whether a query's LIMIT and OFFSET have left no row out.
+func skipsNone(n *pg.SelectStmt, e entry) bool {
+	limit, _ := given(n.LimitCount, e.Bind).integer()
+	offset, known := given(n.LimitOffset, e.Bind).integer()
+	return (n.LimitCount == nil || limit > int64(e.selected)) && (n.LimitOffset == nil || known && offset == 0)
+}
+
+// selectedTogether returns a column of all the new rows, if a query that accepts each of them has given no more rows than those.
+func (in *insertion) selectedTogether(place int, from *source, selections []selection) []value {
+	for _, s := range selections {
+		values := s.column(place)
+		all := s.whole && len(values) == len(in.rows) && s.selected == len(in.rows) // an aggregate has one row for any number
+		for place, v := range s.equal {
+			for row := range in.rows {
+				all = all && in.has(row, place, v)
+			}
+		}
+		if all && (len(values) == 1 || in.sort(from, values)) {
+			return values
+		}
+	}
+	return nil
+}
+
 // selected returns a column of a new row, if a query has given it by its primary key, or by other values that only it has.
 func (in *insertion) selected(row, place int, selections []selection) *value {
 	for _, s := range selections {
 		values := s.column(place)
-		only := s.whole && len(values) == 1 // an aggregate has one row for any number
+		only := s.whole && s.selected == 1 && len(values) == 1 // an aggregate has one row for any number
 		for place, v := range s.equal {
 			only = only && in.has(row, place, v)
 		}

@@ -8,8 +8,10 @@
 package generated
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 	"unsafe"
 
@@ -51,12 +53,13 @@ type entry struct {
 }
 
 type replies struct {
-	rows           []byte // whole DataRows, but for the last if there was no room
-	end            int    // of the latest, in the transaction's output
-	moreRows       bool   // only the first are kept of a statement that generates nothing
-	completed      bool
-	noRows, oneRow bool // by its tag
-	told           bool // the client has had all that, and so has a quorum
+	rows      []byte // whole DataRows, but for the last if there was no room
+	end       int    // of the latest, in the transaction's output
+	moreRows  bool   // only mostRead bytes are kept of a statement that generates nothing
+	completed bool
+	noRows    bool // by the tag of an INSERT
+	selected  int  // by that of a SELECT
+	told      bool // the client has had all that, and so has a quorum
 }
 
 // Values is what one transaction has generated, across all attempts to run it. The zero value is ready.
@@ -132,11 +135,14 @@ func (v *Values) open(t Ticket, end int) *entry {
 	return e
 }
 
+// mostRead is how much is kept of rows that may only show an earlier statement's values, if they come in several parts.
+const mostRead = 8 << 10
+
 // Rows takes some of a statement's DataRows, or part of one, which end at that place in the output. At most so many bytes are kept in all.
 func (v *Values) Rows(t Ticket, rows []byte, end, most int) {
 	switch e := v.open(t, end); {
 	case e == nil:
-	case len(e.rows) > 0 && !generates(e.Effects):
+	case e.moreRows, len(e.rows) > 0 && len(e.rows)+len(rows) > mostRead && !generates(e.Effects):
 		e.moreRows = true
 	case v.size+len(rows) > most:
 		v.Forget()
@@ -148,7 +154,10 @@ func (v *Values) Rows(t Ticket, rows []byte, end, most int) {
 // Completed takes its CommandComplete.
 func (v *Values) Completed(t Ticket, tag []byte, end int) {
 	if e := v.open(t, end); e != nil {
-		e.completed, e.noRows, e.oneRow = true, string(tag) == "INSERT 0 0", string(tag) == "SELECT 1"
+		e.completed, e.noRows = true, string(tag) == "INSERT 0 0"
+		if count, is := bytes.CutPrefix(tag, []byte("SELECT ")); is {
+			e.selected, _ = strconv.Atoi(string(count)) // the server has written it
+		}
 	}
 	if !v.forgotten && len(v.entries[t-1].rows) == 0 && generates(v.entries[t-1].Effects) {
 		v.watched = farthestRead
