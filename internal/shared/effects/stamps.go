@@ -49,8 +49,9 @@ func (s Scope) StampedColumn(statement []byte) (column string) {
 			sure = sure && stamped != "" && (column == "" || column == stamped) && f.onlyComputes()
 			column = stamped
 		}
-		isCode := n.ID.kind() == ofBody || n.ID.kind() == ofFunction
-		bodies, sure = append(bodies, body), sure && !(isCode && (f.Flags&(Writes|unseen) != 0 || slices.ContainsFunc(f.Uses, nodeID.writesRows)))
+		if bodies = append(bodies, body); n.ID.kind() == ofBody || n.ID.kind() == ofFunction {
+			sure = sure && f.Flags&(Writes|unseen) == 0 && !slices.ContainsFunc(f.Uses, nodeID.writesRows)
+		}
 	})
 	if !sure || slices.ContainsFunc(bodies, func(body string) bool { return body != "" && replacesField(body, column) }) {
 		return ""
