@@ -72,9 +72,8 @@ func (c *Cluster) launch(m *member) error {
 	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, engine.ChildAttributes(syscall.SIGINT)
-	if m.isNode() { // the kernel may share the cores out by sessions; see package priority
-		cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Setsid = false, true
-	}
+	// The kernel may share the cores out by sessions: see package priority. In one, all proxies together would weigh as much as one backend.
+	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Setsid = false, true
 	if c.handle != nil && m.isNode() {
 		cmd.ExtraFiles = []*os.File{c.handle}
 	}
