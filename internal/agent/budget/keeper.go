@@ -26,8 +26,9 @@ const (
 	// queueWeight is what a waiting request counts for beside a busy connection.
 	// One more connection works off many of them in the time that a move takes to pay.
 	queueWeight = 1.0 / 6
-	// shiftInterval spaces the moves from one busy proxy to another.
-	shiftInterval = 200 * time.Millisecond
+	// shiftInterval spaces the moves from one busy proxy to another. It grows while the whole fleet
+	// is overloaded, since its proxies then outgrow any share, and logins only add to the load.
+	shiftInterval, longestShiftInterval = 200 * time.Millisecond, 5 * time.Second
 	// calmInterval spaces the moves that nobody is waiting for.
 	calmInterval = time.Second
 	// stuckAfter is how long a proxy may hold more than its goal before the
@@ -75,6 +76,7 @@ type Keeper struct {
 	seq       uint64
 	now       time.Duration
 	aimedAt   time.Duration
+	calmAt    time.Duration // when the proxies' loads last fitted in the budget
 	reaim     bool
 }
 
@@ -178,7 +180,7 @@ func (k *Keeper) free() int {
 func (k *Keeper) age(now time.Duration) {
 	fade := func(halfLife time.Duration) float64 { return math.Exp2(-float64(now-k.now) / float64(halfLife)) }
 	idleFade, recentFade, habitFade := fade(idleHalfLife), fade(recentHalfLife), fade(habitHalfLife)
-	loadFade := fade(loadHalfLife)
+	loadFade, load := fade(loadHalfLife), 0.0
 	for _, p := range k.proxies {
 		if p.wanted == 0 {
 			p.recent *= idleFade
@@ -188,33 +190,44 @@ func (k *Keeper) age(now time.Duration) {
 		if p.bound <= p.goal {
 			p.overSince = now
 		}
-		if stuck := now-p.overSince >= stuckAfter; stuck != p.stuck {
-			p.stuck, k.reaim = stuck, true
-		}
+		p.stuck = now-p.overSince >= stuckAfter
+		load += p.load
 	}
-	k.now = now
+	if k.now = now; load <= float64(k.total) || k.reaim {
+		k.calmAt = now
+	}
 }
 
 // worthMoving damps the noise of demand, since every move may close one
 // connection and open another. When there are too few, none moves until a proxy's
 // average has outgrown its share.
 func (k *Keeper) worthMoving(targets map[*proxy]int) bool {
-	since, needed, unused := k.now-k.aimedAt, 0, 0
+	since, needed, unused, stuck := k.now-k.aimedAt, 0, 0, false
 	for _, p := range k.proxies {
+		stuck = stuck || p.stuck
 		needed += min(p.demand(), k.total)
 		unused += p.goal - min(p.held, p.goal, int(16*p.recent))
 	}
 	// Busy proxies put what they can spare on the successor, and each move would then close one of those.
 	slack := needed <= k.total-k.unclaimed && unused >= k.total/8
 	for p, target := range targets {
-		waiting := p.goal < min(p.wanted, target)
-		farOff := p.goal < target-target/4-1
-		starved := p.goal <= target/2 && (needed > k.total || 2*p.load > float64(p.goal)) || p.load > float64(p.goal) && since >= shiftInterval
+		has := p.goal
+		if stuck && since >= stuckAfter {
+			has = min(has, p.share) // the rest may never come
+		}
+		waiting := has < min(p.wanted, target)
+		farOff := has < target-target/4-1
+		starved := has <= target/2 && (needed > k.total || 2*p.load > float64(has)) || p.load > float64(has) && since >= k.shiftGap()
 		if waiting && (slack || starved) || slack && farOff && since >= calmInterval {
 			return true
 		}
 	}
 	return k.reaim
+}
+
+// shiftGap is shiftInterval, for the length of the present overload.
+func (k *Keeper) shiftGap() time.Duration {
+	return min(max(shiftInterval, (k.aimedAt-k.calmAt)/2-calmInterval), longestShiftInterval)
 }
 
 // satisfaction is the part of its present demand that a proxy's share meets.

@@ -27,6 +27,7 @@ type model struct {
 	id                  string
 	share, held, wanted int
 	pinned              int // connections that it cannot let go
+	holdsFor            int // how many steps each is in use at a time, on average
 	seq                 uint64
 	frozen, joined      bool
 	grants              []delayed[Grant]
@@ -115,6 +116,10 @@ func (w *world) stepProxy(m *model) {
 	}
 	if usable := min(m.share, m.wanted); usable > m.held {
 		w.opened, m.held = w.opened+usable-m.held, usable
+	} else if m.holdsFor > 0 {
+		if m.held > m.share && w.rng.IntN(m.holdsFor) < m.held {
+			m.held--
+		}
 	} else if m.held > max(m.share, m.pinned) {
 		m.held -= (m.held - max(m.share, m.pinned) + 1) / 2
 	}
@@ -349,4 +354,25 @@ func TestNoisyDemandMovesFewConnections(t *testing.T) {
 			t.Errorf("mean demand %d: %d logins a second", c.mean, rate)
 		}
 	}
+}
+
+// In an overloaded fleet each proxy's queue swells and shrinks, and its connections are held by long transactions.
+func TestAnOverloadedFleetMovesFewConnections(t *testing.T) {
+	w := newWorld(t, 1, 400, 12)
+	w.maxDelay = 20
+	run := func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.run(200 * time.Millisecond) {
+			for i, m := range w.proxies {
+				m.holdsFor, m.wanted = 200, 15+i+w.rng.IntN(20*(i+1))
+			}
+		}
+	}
+	run(5 * time.Second)
+	before := w.opened
+	run(10 * time.Second)
+	if rate := (w.opened - before) / 10; rate > 10 {
+		t.Errorf("%d logins a second", rate)
+	}
+	w.expectShare(0, 10, 25)
+	w.expectShare(11, 40, 70)
 }
