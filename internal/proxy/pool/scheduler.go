@@ -64,6 +64,7 @@ type Scheduler struct {
 	census   [Gone]int  // of those, by state
 	hungry   []*Line    // those that have a queue, or have had one in this turn
 	window   window
+	absence  absence
 
 	servers          map[string]*server
 	measureCheckedAt time.Duration
@@ -92,6 +93,7 @@ type Scheduler struct {
 // Begin starts a turn.
 func (s *Scheduler) Begin(f Facts) {
 	s.takeTurns()
+	s.absence.turn(f.Now)
 	due := f.Now-s.plannedAt >= brief || f.Share != s.facts.Share
 	if s.facts, s.step, s.cursor = f, 0, 0; due {
 		s.backlog = s.backlog && (!f.Serving || f.Now-s.resumedAt < backlogFor)

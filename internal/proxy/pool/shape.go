@@ -59,7 +59,8 @@ func (b *Backend) Learn(r *Request, sentAt, now time.Duration, stacked bool) {
 			l.typical += (b.Progress - sentAt - l.typical) / 16
 		}
 	}
-	switch {
+	// Otherwise a proxy that is short of time takes every shape for slow, stacks none, and has still less.
+	switch took -= l.class.sched.absence.delay(now); {
 	case took > l.class.sched.stretched(Stall, b.Node) && (!first || !stacked): // that one may only have waited for the server
 		h.cost = min(slowCost+unstackable, h.cost+unstackable)
 	case r.reads() && took > l.Patience() && h.cost < 2*unstackable:

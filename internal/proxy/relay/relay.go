@@ -305,7 +305,7 @@ func (r *Relay) Turn() time.Duration {
 	r.followCommits() // after the report, which must show the writers as wanting backends
 	sleep := min(r.nextSweep-r.now, r.askFrontier(), r.sendRound())
 	if r.hubNews || r.delegates.HasNews() || len(r.yielded) > 0 {
-		return 0
+		sleep = 0
 	}
 	if len(r.stacks)+r.catchup.Waiting() > 0 || r.sched.Hungry() || r.view.Draining {
 		sleep = min(sleep, watchEvery)
@@ -313,6 +313,7 @@ func (r *Relay) Turn() time.Duration {
 	if r.catchup.Waiting() > 0 {
 		sleep = min(sleep, r.frontier.UntilRipe(r.now))
 	}
+	r.sched.Sleep(sleep)
 	return sleep
 }
 
