@@ -111,8 +111,9 @@ func (c *Scope) KeepChanges(held *session.Settings, listens func(session.Event))
 	for change := range c.Delta.Each(session.Lent | session.Defaulted | session.Outlasting) {
 		switch change.Kind {
 		case session.Lent:
-			value, _ := c.Settings.Get(change.Name)
-			held.Set(change.Name, value)
+			if value, _ := c.Settings.Get(change.Name); !c.Read { // see Lend
+				held.Set(change.Name, value)
+			}
 		case session.ResetAll:
 			c.ResetTo(c.Settings.Only(session.Identity))
 			*held = held.Only(session.Identity)

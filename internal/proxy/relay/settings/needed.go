@@ -76,13 +76,14 @@ func (c *Scope) Needed(stmts []effects.Statement, bind []byte) *session.Settings
 }
 
 // Lend gives the backend, in the middle of a transaction, the custom settings that the next statements need.
+// A read gets them only for its transaction, since others are sent behind it, and it may leave before its end.
 func (c *Scope) Lend(stmts []effects.Statement, bind []byte) {
 	one := func(name string) {
 		value, has := c.Settings.Get(name)
 		switch have, held := c.Held.Get(name); {
 		case !has, held && have == value:
 		case !c.Delta.Settled(name):
-			c.Set(name, &value, false, exchange.Support)
+			c.Set(name, &value, c.Read, exchange.Support)
 			c.Delta.Append(session.Lent, name)
 		case !held && outline.IsCustom(name) && !c.Delta.Has(session.Lent|session.Changed, name):
 			c.Set(name, nil, true, exchange.Support) // RESET ALL has left it empty, but the backend may not know it
