@@ -84,11 +84,7 @@ func (a *Analyzer) knows(q *Query, text []byte, seeker Seeker) bool {
 }
 
 func (c *catalog) changedSince(b *basis, serial uint32) bool {
-	return c.serial > serial && (c.history.everything.Load() > serial || c.history.stamped(b.names, serial))
-}
-
-func (h *history) stamped(names []string, since uint32) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return name == sqltext.Hole || h.stamp(name).Load() > since })
+	return c.serial > serial && (c.history.everything.Load() > serial || c.lately.anyChanged(b.names, serial, c.history.stamp, func(string) bool { return true }))
 }
 
 // Version numbers the states of an analyzer's catalog, in rising order.
@@ -205,6 +201,9 @@ func (w *walker) lack(schema, name string) {
 	}
 }
 
+// mostQuickNodes is how many nodes Quick follows at a time. A table has several for each partition.
+const mostQuickNodes = 2048
+
 // reach calls visit with each node that these set off, until it returns false.
 func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more bool)) {
 	var space [16]nodeID
@@ -214,7 +213,10 @@ func (a *analysis) reach(from []nodeID, visit func(*node) (uses []nodeID, more b
 		if pending = pending[:len(pending)-1]; id == 0 || seen[id] {
 			continue
 		}
-		if seen[id] = true; a.reached.note(id) {
+		if seen[id] = true; len(seen) > mostQuickNodes && !a.mayTakeTime() {
+			return
+		}
+		if a.reached.note(id) {
 			continue
 		}
 		if parts, replaced := a.catalog.partsInSight(id); replaced {

@@ -24,6 +24,8 @@ type catalog struct {
 
 	storageSerial uint32 // of the last revision that changed a table's storage
 
+	lately, latelyStored lately // by Version and by StorageVersion
+
 	units  [buckets]map[nodeID]*unit
 	digest [buckets]uint64
 	names  [buckets]map[string]*named
@@ -84,7 +86,8 @@ type revision struct {
 	old                *catalog
 	ownUnits, ownNames [buckets]bool
 	touched            map[string]*named
-	changed            []*unit // as they were, and as they are
+	changed            []*unit  // as they were, and as they are
+	stored             []string // the names whose storage has changed
 }
 
 // revise returns the catalog with a snapshot laid over it, or c if that changes nothing.
@@ -114,6 +117,9 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 			r.remove(u)
 		}
 	}
+	if r.stored != nil {
+		next.latelyStored = c.latelyStored.after(c.storageSerial, r.stored)
+	}
 	switch {
 	case r.unit(databaseUnit) == nil:
 		return nil, errDamaged
@@ -126,6 +132,7 @@ func (c *catalog) revise(snapshot []byte) (*catalog, error) {
 	next.revised = &revised{}
 	r.finish()
 	next.revised.names, next.revised.everything = sortedOnce(next.revised.names), c.history.everything.Load() == next.serial
+	next.lately = c.lately.after(c.serial, next.revised.names)
 	return &next, nil
 }
 

@@ -3,8 +3,6 @@ package effects
 import (
 	"slices"
 
-	"holdfast/internal/shared/sqltext"
-
 	"github.com/zeebo/xxh3"
 )
 
@@ -84,13 +82,13 @@ func (f *Footprint) Meets(c *Changes) bool {
 func (f *Footprint) ChangedSince(v Version) bool {
 	c := f.catalog
 	return f.UsesCatalog() && c.changedSince(f.basis.Load(), uint32(v)) &&
-		(c.history.everything.Load() > uint32(v) || f.stamped(&c.history.placed, c.history.stamp, uint32(v)))
+		(c.history.everything.Load() > uint32(v) || f.stamped(c.lately, &c.history.placed, c.history.stamp, uint32(v)))
 }
 
 // StorageChangedSince reports whether a table in the footprint has had its storage changed since that version.
 func (f *Footprint) StorageChangedSince(v StorageVersion) bool {
 	h := &f.catalog.history.storage
-	return f.catalog.storageSerial > uint32(v) && f.UsesCatalog() && f.stamped(&h.placed, h.stamp, uint32(v))
+	return f.catalog.storageSerial > uint32(v) && f.UsesCatalog() && f.stamped(f.catalog.latelyStored, &h.placed, h.stamp, uint32(v))
 }
 
 // Holds reports whether the analysis, which may be of an earlier catalog, is right for the footprint.
@@ -99,18 +97,15 @@ func (f *Footprint) Holds() bool {
 	return b == nil || f.catalog.holds(b) || !f.ChangedSince(Version(b.serial))
 }
 
-func (f *Footprint) stamped(placed *placedStamps, byName stampOf, since uint32) bool {
+func (f *Footprint) stamped(l lately, placed *placedStamps, byName stampOf, since uint32) bool {
 	var schemas []string
-	return slices.ContainsFunc(f.basis.Load().names, func(name string) bool {
-		if name != sqltext.Hole && byName(name).Load() <= since {
-			return false
-		}
+	return l.anyChanged(f.basis.Load().names, since, byName, func(name string) bool {
 		if schemas == nil {
 			schemas = f.Schemas()
 		}
 		hash := xxh3.HashString(name)
 		later := func(schema string) bool { return placed.at(hash, schema).Load() > since }
-		return name == sqltext.Hole || schemas == nil || later("") || slices.ContainsFunc(schemas, later)
+		return schemas == nil || later("") || slices.ContainsFunc(schemas, later)
 	})
 }
 

@@ -39,15 +39,11 @@ func definitionOf(u *unit, line []byte) uint64 {
 
 // storageHistory tells when the storage of each name's tables last changed. Names may share a stamp.
 type storageHistory struct {
-	latest atomic.Uint32
 	stamps [1 << 12]atomic.Uint32
 	placed placedStamps
 }
 
 func (h *storageHistory) stamp(name string) *atomic.Uint32 {
-	if name == sqltext.Hole {
-		return &h.latest
-	}
 	return &h.stamps[xxh3.HashString(name)%uint64(len(h.stamps))]
 }
 
@@ -56,10 +52,9 @@ func (r *revision) replaceStorage(old, u *unit) {
 	bucket := u.ID.bucket()
 	own(&r.units[bucket], &r.ownUnits[bucket])[u.ID] = u
 	r.digest[bucket] += u.hash - old.hash
-	r.storageSerial = r.serial
+	r.storageSerial, r.stored = r.serial, append(r.stored, u.Name)
 	r.history.storage.stamp(u.Name).Store(r.serial)
 	r.history.storage.placed.at(xxh3.HashString(u.Name), r.placeOf(u)).Store(r.serial)
-	r.history.storage.latest.Store(r.serial)
 }
 
 // StorageVersion numbers the states of the tables' storage, in rising order. A change of that alone leaves the Version as it is.
