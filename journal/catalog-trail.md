@@ -74,11 +74,26 @@ With 20,000 partitions, a p99 within twice the quiet one was not shown. The temp
 
 With 2,000 namesakes, and two more clusters on the same cores, no form was told apart from the noise: medians of 8 to 62 ms, against 57 with no change.
 
+## Twenty thousand partitions
+
+An analysis has a name for each partition, and the history has 16,384 stamps, or 4,096 for storage. So at this size nearly any change shared a stamp with some partition, and the table was analysed again: by each waiting session, and at first on the event loop.
+The wrong guess was that going through the names was the cost.
+
+pgbench, 300 transactions a second, one proxy, five changes a second or one new partition. These are single runs of 6 s at a load of 60, so only large ratios mean much.
+
+| Median (p99), ms | No change | `CREATE TABLE` elsewhere | `TRUNCATE` elsewhere | A new partition |
+|---|---|---|---|---|
+| Directly | 1.0 (8) | | | 1.0 (82) |
+| Commit 10bb769e | 2.0 (9) | 4.6 (302) | 1.8 (393) | 358 (1,639) |
+| The last 2,048 changed names are kept exactly, and the loop gives up after 2,048 nodes | 1.4 (4) | 1.5 (22) | 1.5 (10) | 24 (588) |
+| Sessions with one shape share its analysis | 1.3 (4) | | | 3.6 and 5.4 (451 and 433) |
+
+The last change cut the proxy's CPU beside new partitions from 7.5 cores to 1.4. A p99 within twice the quiet one is still missed.
+
 ## What is left
 
 - The one call for each backend after any invalidation. The fourth option above would end it for most statements.
-- An analysis has a name for each partition. After any change to the catalog, the proxy goes through all of them for each statement, in `Footprint.stamped`, which was two fifths of its time beside `CREATE TABLE` and new partitions. One name for a partitioned table would end that.
-- A new partition has its whole table analysed again, and its statements run on the primary meanwhile.
+- A new partition has its whole table analysed again, about 0.2 s a shape at 20,000, and its statements run on the primary meanwhile. One name for a partitioned table would end that. It would also have to stand for each partition in announcements and replays.
 - Following the log showed no cost in three alternating runs of `bench --only '^cost/'` on an idle VM, with all else that changed between 8684e38c and 2789b66b. The agent's µs for a single update were 29, 30 and 26 before, and 23, 21 and 29 after; for `tpcb` 67, 66 and 59, and 65, 47 and 75. In the last of those runs, in which the host withheld 3 CPU seconds, all nine rows were 14 to 29% slower. Heavier loads were not measured.
 
 ## Backends that have had temporary tables

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"holdfast/internal/shared/sqltext"
+
+	"golang.org/x/sync/singleflight"
 )
 
 // Analyzer answers for one state of one database's catalog. It is safe for
@@ -23,6 +26,7 @@ type Analyzer struct {
 // memory is what an analyzer hands on to the next.
 type memory struct {
 	cache      cache
+	analysing  singleflight.Group
 	created    time.Time
 	restsUntil atomic.Int64 // Quick does not parse before this long after created
 }
@@ -130,8 +134,25 @@ func (a *Analyzer) analyze(text []byte, lexing Lexing, hurried bool, seeker Seek
 	if query != nil || hurried && len(text) > maxQuickText {
 		return query
 	}
+	if !hurried && cacheable {
+		// A change sends every session here at once with the same shapes. One analyses each, and the rest find it in the cache.
+		_, _, _ = a.analysing.Do(fmt.Sprint(a.catalog.serial, " ", string(key)), func() (any, error) {
+			query = a.analyzeAnew(text, d, key, true, false)
+			return nil, nil
+		})
+		if query == nil {
+			query, key, _ = a.lookUp(buffer, text, d, seeker)
+		}
+		if query != nil {
+			return query
+		}
+	}
+	return a.analyzeAnew(text, d, key, cacheable, hurried)
+}
+
+func (a *Analyzer) analyzeAnew(text []byte, d sqltext.Dialect, key []byte, cacheable, hurried bool) *Query {
 	s := sqltext.Scanner{Text: text, Dialect: d}
-	query = &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key)}
+	query := &Query{Shape: shapeOf(key), ShapeID: maphash.Bytes(shapeSeed, key)}
 	if bytes.IndexByte(text, 0) >= 0 {
 		query.Statements = unparsed()
 		return query
