@@ -40,7 +40,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		if st.MayCommit && flags&effects.Opaque != 0 {
 			w.judgement.RanUnknownProcedure()
 		}
-		s.drawing().Note(st)
+		s.drawing().Note(s.onItsPath(st))
 		if w.holdings.note(st, s.escapesAnalysis(st)); w.holdings.HidesLocks() {
 			s.locks.Doubt()
 		}

@@ -19,6 +19,10 @@ import (
 
 func (s *Session) noteDraws(st *effects.Statement) {
 	w := s.w
+	if st.Namesakes {
+		st = s.onItsPath(st)
+		s.drawing().Note(st) // the path may have changed since its Bind
+	}
 	if st.Flags&effects.SetsSequence != 0 {
 		s.r.seals.Setval(&w.draws, s.class.Database, !s.class.db.Analyzer().Builtin())
 	}

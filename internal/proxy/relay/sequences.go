@@ -33,6 +33,15 @@ func (s *Session) needsSequences(stmts []effects.Statement) bool {
 	return s.drawing().MayUse(stmts) && !s.ownsSequences()
 }
 
+// onItsPath returns a statement without other tenants' sequences, if the session's search path rules those out.
+func (s *Session) onItsPath(st *effects.Statement) *effects.Statement {
+	if w := s.w; st.Namesakes && w.query != nil && !w.judgement.Stale() {
+		uses := (*seeker)(s).footprint(w.query, w.running())
+		return uses.Drawing(st)
+	}
+	return st
+}
+
 // drawing gathers the facts for package currval, on its caller's stack.
 func (s *Session) drawing() *currval.Request {
 	r := new(currval.Request)

@@ -312,14 +312,18 @@ func (a *Analyzer) KnownSchemas(path string) string {
 // Reachable leaves out those of a statement's sequences that it drew on only if its names led to another schema.
 // That is one whose schema is not mentioned, beside a namesake whose schema is.
 func (a *Analyzer) Reachable(sequences []uint32, mentioned func(schema string) bool) []uint32 {
+	return a.catalog.reachable(sequences, mentioned)
+}
+
+func (c *catalog) reachable(sequences []uint32, mentioned func(schema string) bool) []uint32 {
 	var names []string
 	for _, oid := range sequences {
-		if u := a.catalog.unit(nodeOf(ofRelation, oid, 0)); u != nil && mentioned(u.Schema) {
+		if u := c.unit(nodeOf(ofRelation, oid, 0)); u != nil && mentioned(u.Schema) {
 			names = append(names, u.Name)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(sequences), func(oid uint32) bool {
-		u := a.catalog.unit(nodeOf(ofRelation, oid, 0))
+		u := c.unit(nodeOf(ofRelation, oid, 0))
 		return u != nil && slices.Contains(names, u.Name) && !mentioned(u.Schema)
 	})
 }

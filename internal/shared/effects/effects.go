@@ -174,6 +174,7 @@ type Statement struct {
 	Into          string     // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
 	Embeds        bool       // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
 	Secured       bool       // a policy applies to it, so the server plans it again for each role
+	Opens         bool       // it may leave a cursor
 	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
 	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ShowsText     bool       // it may call current_query()

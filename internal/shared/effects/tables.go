@@ -160,7 +160,7 @@ func (w *walker) leaningOn(table *pg.RangeVar, changes RowChanges) leaning {
 func (w *walker) settleDependency(s *Statement, own leaning) {
 	met := w.reached
 	s.ReadsRows, s.WritesTo = (w.Flags|w.ifCountMisleads.flags)&leans != 0 || w.showsRows, met.written
-	s.Fresh, s.Restarts = s.Fresh|w.freshUse(), met.restarts
+	s.Fresh, s.Restarts, s.Opens = s.Fresh|w.freshUse(), met.restarts, s.IsCursor || w.Flags&opens != 0
 	unfollowed := w.Flags&notProven == notProven || w.Flags&(Opaque|unseen) != 0
 	unknown := unfollowed || w.Flags&Defines == Defines || w.Flags&Schema != 0
 	s.LooksUp = met.lookups || s.Into == "" && (unfollowed || unknown && !w.spellsAll || slices.Contains(w.Sequences, 0))
@@ -180,7 +180,7 @@ func (w *walker) settleDependency(s *Statement, own leaning) {
 			f.Dependency = OnChance
 		}
 		if !unknown && !met.anyTable {
-			f.RestsOn = w.tablesOf(all.reads, met.catalogs, s.IsCursor || w.Flags&opens != 0)
+			f.RestsOn = w.tablesOf(all.reads, met.catalogs, s.Opens)
 			s.Guards = sortedOnce(append(s.Guards, w.settleGuards(f.RestsOn, all.reads)...))
 		}
 		return f
