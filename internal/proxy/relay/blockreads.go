@@ -144,7 +144,7 @@ func (s *Session) singleRead() (read singleRead, st *effects.Statement) {
 		read.Request, read.query = blockread.Parse(c.Message()), c.Query()
 		read.Single = read.Single && w.portals.Unnamed().Statement == nil // which a Query would have to drop
 	} else if read.Request = blockread.Parse(w.unread()); read.Single && read.Text != nil {
-		w.steering.NoteTypes(read.Types)
+		w.steering.NoteTypes(s.class.db.Analyzer(), read.Types)
 		read.query = s.quick(read.Text)
 	} else if named := s.statements.Get(read.Name); len(read.Name) > 0 && named != nil && !named.SQL && named.Shape != 0 && s.stillHolds(named) {
 		read.st, read.query = named, named.Query

@@ -7,6 +7,7 @@ import (
 	"holdfast/internal/proxy/outbox"
 	"holdfast/internal/proxy/relay/blockread"
 	"holdfast/internal/proxy/relay/flow"
+	"holdfast/internal/proxy/schemawatch"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
 )
@@ -18,6 +19,7 @@ type delegate struct {
 
 	blockread.Errand
 	read    singleRead
+	had     schemawatch.State // the replicas, when that began
 	waiting waiter
 }
 
@@ -44,7 +46,7 @@ func (s *Session) delegate(read singleRead) {
 		}
 	}
 	d.Begin(&r.delegates.Errands, r.now+blockread.Patience(s.class.logins.Timeout(&s.settings, control.IdleInBlockTimeout), s.class.logins.Timeout(&s.settings, "statement_timeout")))
-	d.read, d.waiting = read, s.park(flow.ForDelegate)
+	d.read, d.had, d.waiting = read, s.class.db.OnReplicas(), s.park(flow.ForDelegate)
 	r.delegates.list = append(r.delegates.list, d)
 
 	own := d.session
@@ -76,10 +78,18 @@ func (r *Relay) weighDelegation(elapsed time.Duration) {
 func (d *delegate) leaveToOwner() {
 	s := d.session
 	if s.w.avoid.Stacks() && s.w.history.Recovered() { // it has run, and failed or was too large
-		d.owner.class.undelegated.Add(d.read.query, s.r.now)
+		d.ban()
 	}
 	d.GiveUp()
 	s.park(flow.ForDelegate)
+}
+
+// ban keeps the read's shape on the primary for a while, unless a change of the schema may be to blame.
+func (d *delegate) ban() {
+	s := d.owner
+	if uses := (*seeker)(s).footprint(d.read.query, d.read.text()); !d.had.Outdated(&uses) && !s.meetsChange(d.read) {
+		s.class.undelegated.Add(d.read.query, s.r.now)
+	}
 }
 
 // tendDelegates wakes the owners of those that are done or overdue. An owner that has been interrupted has stopped waiting.
@@ -101,7 +111,7 @@ func (r *Relay) tendDelegates() {
 			continue
 		}
 		if all.list = slices.Delete(all.list, i, i+1); outcome == blockread.Failed {
-			d.owner.class.undelegated.Add(d.read.query, r.now)
+			d.ban()
 		}
 		if outcome != blockread.Answered {
 			d.session = nil

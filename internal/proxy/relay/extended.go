@@ -40,7 +40,7 @@ func (s *Session) parse(msg []byte) {
 		}
 		return
 	}
-	s.w.steering.NoteTypes(body.Rest)
+	s.w.steering.NoteTypes(s.class.db.Analyzer(), body.Rest)
 	q := s.analyze(text)
 	if q == nil || answersReset(s, q) {
 		return

@@ -60,7 +60,7 @@ func (s *Session) steeredFrom(q *effects.Query, text []byte) bool {
 // stillHolds reports whether a prepared statement's Query is the one to go by.
 func (s *Session) stillHolds(st *session.Statement) bool {
 	const cheap = 16 << 10
-	s.w.steering.NoteTypes(st.Types)
+	s.w.steering.NoteTypes(s.class.db.Analyzer(), st.Types)
 	return st.Analyzer == s.class.db.Analyzer() && !s.steeredFrom(st.Query, st.Written()) && (!st.Query.Crowded || len(st.Written()) > cheap || s.quick(st.Written()) == st.Query)
 }
 

@@ -31,7 +31,7 @@ func (a *asker) Quick(q *effects.Query) bool { return a.class.Shape(q.ShapeID).Q
 
 func (a *asker) Parsed(text, types []byte) *effects.Query {
 	s := (*Session)(a)
-	s.w.steering.NoteTypes(types)
+	s.w.steering.NoteTypes(s.class.db.Analyzer(), types)
 	return s.analyze(text)
 }
 

@@ -102,6 +102,14 @@ func (a *Analyzer) UseOfTypes(oids []byte) (text []byte) {
 	return append([]byte("select"), text[1:]...)
 }
 
+// SchemaOfPlainType returns that of a type whose values set nothing off, and that is no row's or array. It is empty for any other.
+func (a *Analyzer) SchemaOfPlainType(oid uint32) string {
+	if u := a.catalog.unit(typeNode(oid)); u != nil && len(u.Nodes) == 0 && u.Also == 0 {
+		return u.Schema
+	}
+	return ""
+}
+
 // StoredSets lists the settings that the database's own objects may change by a constant name. more says that they may change others too.
 func (a *Analyzer) StoredSets() (names []string, more bool) {
 	for name := range a.catalog.setters {

@@ -27,14 +27,22 @@ type Steering struct {
 	anywhere bool
 	becomes  bool // it may have taken on a role
 	resets   bool // the path may be the login's again
-	typed    bool // see NoteTypes
+
+	// See NoteTypes.
+	ofTypes []string // their schemas
+	typed   bool     // one may lead to any other
 }
 
 // NoteTypes takes the count and OIDs that a Parse gives. No search path is needed to find a type by its OID.
-func (p *Steering) NoteTypes(types []byte) {
+func (p *Steering) NoteTypes(a *effects.Analyzer, types []byte) {
 	const firstUserOID = 16384
 	for oids := types[min(2, len(types)):]; len(oids) >= 4; oids = oids[4:] {
-		p.typed = p.typed || binary.BigEndian.Uint32(oids) >= firstUserOID
+		if oid := binary.BigEndian.Uint32(oids); oid >= firstUserOID && !p.typed {
+			schema := a.SchemaOfPlainType(oid)
+			if p.typed = schema == ""; !slices.Contains(p.ofTypes, schema) {
+				p.ofTypes = append(p.ofTypes, schema)
+			}
+		}
 	}
 }
 
@@ -98,6 +106,7 @@ func (p *Steering) Words(t *outline.Txn, logins *login.Class, hash int64, forFoo
 	}
 	user, renamed := logins.User()
 	words := append(make([]string, 0, 16), effects.LoggedIn(logins.RoleOID()), user, renamed, fromLogin, t.Standing("search_path"), p.spelt, p.defined)
+	words = append(words, p.ofTypes...)
 	otherRole := slices.ContainsFunc(outline.Identity[:], t.Settings.Has)
 	if otherRole || t.Delta.Touches(func(name string) bool { return slices.Contains(outline.Identity[:], name) }) {
 		words[0] = effects.LoggedIn(0) // it keeps a role that it could no longer take on
