@@ -20,7 +20,8 @@ import (
 type Aspect int
 
 const (
-	ofSettings Aspect = iota // all but those below
+	ofSettings Aspect = iota // those of parsing, and modules'
+	ofPlanner                // and of output
 	ofZone
 	ofRole
 	ofMoment
@@ -28,7 +29,7 @@ const (
 )
 
 // shownBy lists the traits of the code whose plans hold each aspect. Any code's hold the first.
-var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
+var shownBy = [aspects]effects.Traits{ofPlanner: effects.MayHoldSetting, ofZone: effects.PlansByZone, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
 
 // codePlans is what a backend's were made under.
 type codePlans struct {
@@ -80,7 +81,11 @@ func aspectOf(name string, a *effects.Analyzer) (_ Aspect, held bool) {
 	case "search_path", "client_encoding", "synchronous_commit":
 		return 0, false
 	}
-	return ofSettings, outline.AffectsParsing(name) || outline.PlanMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
+	held = outline.PlanMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
+	if held && !strings.Contains(name, ".") {
+		return ofPlanner, true
+	}
+	return ofSettings, held || outline.AffectsParsing(name)
 }
 
 // Aspects identifies the values of settings by each Aspect.
@@ -177,6 +182,8 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		}
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
 			traits = ^effects.Traits(0)
+		} else if st.Kind != effects.Plain || st.Unseen {
+			traits |= effects.PlansQuery
 		}
 		if traits&effects.HasSteadyRecord != 0 && (b.temp.exists || effects.AnyOf(stmts, effects.Holds)) {
 			traits |= effects.PlansByMoment
