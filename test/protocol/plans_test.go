@@ -108,6 +108,11 @@ func TestNoPlanKeepsAnythingOfAnotherSession(t *testing.T) {
 				session(i, append([]string{"Query discard plans"}, way...)...)
 				session(i, uses)
 			}
+			if c.setting != "" { // the same code, with no query beside it
+				const bare = "Query insert into t@ values (null) returning v, f@()"
+				session(i, "Query discard plans", "Query set SETTING = LIST", bare)
+				session(i, bare)
+			}
 		}
 		session(0, "Parse s select 1 | Run call commits(null) | Sync")
 		session(0, "Query select field(false) from txid_current()")
@@ -143,6 +148,23 @@ func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
 			}
 			client.Close()
 		}
+	}
+}
+
+func TestSessionsShareThePlansOfAPlainTriggerWhateverTheirSettings(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 1)
+	pgtest.Exec(t, dsn, `create table t (at timestamptz); create function stamp() returns trigger language plpgsql as 'begin new.at := now(); return new; end';
+		create trigger stamp before insert on t for each row execute function stamp()`)
+	for i := range 4 {
+		client := pgtest.Connect(t, dsn)
+		client.Exec(t, fmt.Sprint("set debug_print_plan = on; set client_min_messages = log; set extra_float_digits = ", i))
+		replies, err := client.Must("Query insert into t default values")
+		testkit.Must(t, err)
+		if plans := strings.Count(fmt.Sprintf("%#v", replies), "{PLANNEDSTMT"); (plans == 1) != (i > 0) {
+			t.Errorf("%d plans were made for session %d", plans, i)
+		}
+		client.Close()
 	}
 }
 

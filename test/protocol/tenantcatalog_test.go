@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"holdfast/internal/tools/testkit"
@@ -24,6 +25,39 @@ func TestATenantDoesNotWaitForAnothersMigration(t *testing.T) {
 		}
 		migration.Exec(t, "rollback")
 	})
+}
+
+// One session serves both tenants, and another takes its backend between any two of its transactions.
+func TestASessionKeepsItsValueOfEachTenantsSequence(t *testing.T) {
+	t.Parallel()
+	cluster, _, dsn := startSmall(t, 18, 1)
+	schema := "create table elsewhere (id serial);"
+	for _, tenant := range []string{"x", "y"} {
+		schema += strings.ReplaceAll(`create schema T; create table T.ids (id serial); create table T.later (); create table T.across ();
+			create function T.draw() returns trigger language plpgsql as 'begin insert into ids default values; return null; end';
+			create function T.spelt() returns trigger language plpgsql as 'begin insert into x.ids default values; return null; end';
+			create constraint trigger draw after insert on T.later initially deferred for each row execute function T.draw();
+			create trigger spelt after insert on T.across execute function T.spelt();`, "T", tenant)
+	}
+	pgtest.Exec(t, dsn, schema)
+	session, server := pgtest.Connect(t, dsn), pgtest.Connect(t, cluster.PrimaryNode(t).DSN)
+	session.Exec(t, "select nextval('x.ids_id_seq'), nextval('y.ids_id_seq')")
+	for _, steps := range []string{
+		"set search_path = x | insert into ids default values",
+		"set search_path = y | begin | insert into ids default values returning id | commit",
+		"begin | insert into ids default values | set search_path = x | insert into ids default values | commit",
+		"set search_path = y | insert into across default values",
+		"begin | insert into later default values | set search_path = x | commit",
+	} {
+		for sql := range strings.SplitSeq(steps, " | ") {
+			session.Exec(t, sql)
+		}
+		pgtest.Exec(t, dsn, "insert into elsewhere default values")
+		got, want := session.Exec(t, "select currval('x.ids_id_seq') || ' ' || currval('y.ids_id_seq')"), server.Exec(t, "select x.last_value || ' ' || y.last_value from x.ids_id_seq x, y.ids_id_seq y")
+		if !slices.Equal(got, want) {
+			t.Errorf("after %s, its values are %q, and not %q", steps, got, want)
+		}
+	}
 }
 
 // Each session is new, and so has never made the setting that the view reads.

@@ -10,6 +10,6 @@ var schemaFates = []fated{
 	{summedUp, "Change: changes untold besideWrites asked askedPlaces placed expected announcement publishing; Draws: setsBack justSet", "debts"},
 	{safelyLost, "Draws: round heldFor showsNone late", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, `Made: anything tables code; Attempt: text refresh refreshFor stale searched hasCode mayCommit reliedRoom refreshAfter unchecked
-		putOff owesRefresh owesDomains behindLeaver refreshSince partSince refreshAfterLoss; Steering: spelt defined anywhere becomes resets typed`, "they steer a run that is over"},
+		putOff owesRefresh owesDomains behindLeaver refreshSince partSince refreshAfterLoss; Steering: spelt defined anywhere becomes resets ofTypes typed`, "they steer a run that is over"},
 	{safelyLost, "Attempt: suspects; Draws: unasked byCursors unanswered unreadable drew", "they choose what is read back; as in a failover, flags and delta say what may have changed"},
 }

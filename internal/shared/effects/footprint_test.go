@@ -134,6 +134,33 @@ func TestAFootprintHasOnlyWhatASessionCanReach(t *testing.T) {
 	})
 }
 
+func TestAStatementDrawsOnlyOnTheSequencesOfItsFootprint(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, tenantSchemas("one", "two", "three")+`
+		create function draw() returns trigger language plpgsql as 'begin insert into orders default values; return null; end';
+		create function opens() returns refcursor language plpgsql as $$ declare c refcursor; begin open c for select nextval('orders_id_seq'); return c; end $$;
+		create table later (); create constraint trigger draw after insert on later initially deferred for each row execute function draw()`)
+	var f follower
+	f.read(t, conn, Changes{All: true})
+	for line, want := range map[string]int{
+		"one: insert into orders default values":                        1,
+		"one: select nextval('orders_id_seq')":                          1,
+		"one, two: insert into orders default values":                   2,
+		"one: insert into orders values (nextval('two.orders_id_seq'))": 2,
+		": insert into orders default values":                           3,
+		"one: insert into later default values":                         3,
+		"one: select opens()":                                           3,
+		"one: declare c cursor for select nextval('orders_id_seq')":     3,
+	} {
+		path, text, _ := strings.Cut(line, ": ")
+		q := f.analyzer.Analyze([]byte(text), Lexing{})
+		uses := f.analyzer.Footprint(q, []byte(text), onPath(path))
+		if st := uses.Drawing(&q.Statements[0]); len(st.Sequences) != want || st.Namesakes != (want > 1) {
+			t.Errorf("%s draws on %v, and not on %d", line, st.Sequences, want)
+		}
+	}
+}
+
 func TestABackendTellsWhereItHasChangedObjects(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
