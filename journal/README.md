@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the
 choice. Figures here are from the day of the decision; current ones are in
-[`docs/performance.md`](../docs/performance.md). Designs that lost are in [`experiments/`](../experiments).
+[`docs/performance.md`](../docs/performance.md), and [the earlier ones](earlier-figures.md) are kept here. Designs that lost are in [`experiments/`](../experiments).
 
 The tag `baseline` is commit `9be0241`, the first at which the cut tests, the replay tests and the
 failover tests had all been seen to pass on PostgreSQL 15 and 18. Later versions are measured against it.

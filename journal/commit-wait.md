@@ -76,7 +76,7 @@ The Flush sends a statement's reply before its commit starts, so that a crash du
 none. We forgot that the server may make it wait after all, when the log has passed the permit. A crash at twice the capacity then gave 13 clients
 08007, "it did commit". The Flush now comes back when the permit runs short.
 
-[The fleet's figures](../docs/performance.md#a-fleet-on-separate-machines) have all of these changes.
+[The fleet's figures](earlier-figures.md#a-fleet-on-separate-machines) have all of these changes.
 
 ## What the tests found
 

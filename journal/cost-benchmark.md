@@ -13,4 +13,4 @@
 
 **Wrong guess.** We took direct connections for the harmless side. On two cores they [starved the agent](bugs/waits-past-the-limit.md), and the primary was replaced. The benchmark now stops if that happens.
 
-The figures are in [the manual](../docs/performance.md#against-direct-connections). On the `app` mix the primary did as much for each operation as it does directly, until that was [profiled](primary-cpu.md).
+The figures are in [the manual](earlier-figures.md#against-direct-connections). On the `app` mix the primary did as much for each operation as it does directly, until that was [profiled](primary-cpu.md).

@@ -63,5 +63,5 @@ With the plain mix, proxies hear of the winner after 75 to 95 ms, have a lease a
 With 40,000 sessions nearly every statement is its session's first use, so an operation is 2.5 requests. It brings 15 settings, and one in four finds that its backend has had an invalidation.
 On `orm` the four proxies' threads are full at about 4,500. In a profile on busy cores, the sweep over waiting sessions took 10% to 17% of an overloaded proxy, and working out footprints 9% to 13%. Neither has been changed.
 
-[Commit ec23977a beside ea48181](../docs/performance.md#a-crash-under-40000-sessions) meets 0.5 s in five crashes of five with the cores apart, and in none with them shared on a host that withheld 4%.
+[Commit ec23977a beside ea48181](earlier-figures.md#a-crash-under-40000-sessions) meets 0.5 s in five crashes of five with the cores apart, and in none with them shared on a host that withheld 4%.
 A silent host costs 1.9 to 2.3 s against the aim of 1.3: other work may run at 1.3 to 1.45 s, and a second of backlog then takes as long again to clear.

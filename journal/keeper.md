@@ -79,7 +79,7 @@ Dropping a fence, one copy and the repeated look at unchanged values, all togeth
 
 | | |
 |---|---|
-| An idle session, at 10,000 | 858 bytes more, over both processes and shared memory. At 5,000 it was 1,085, with the collector's slack. Later builds measured [1.2 to 1.4 KiB](../docs/performance.md#a-proxys-crash), over the aim of 1 |
+| An idle session, at 10,000 | 858 bytes more, over both processes and shared memory. At 5,000 it was 1,085, with the collector's slack. Later builds measured [1.2 to 1.4 KiB](earlier-figures.md#a-proxys-crash), over the aim of 1 |
 | The keeper | 9 MB of its own |
 | A login and its logout, at 160 a second | 240 µs in the keeper, when it gathered messages for 2 ms. It now does for 10 ms, which was not measured |
 | Longest wait across a kill, with 3,334 sessions, half on TLS, and 2,000 reads a second | 299 ms at the median of 15 kills, from 211 to 536. One was over 0.5 s. The program's own start takes 40 ms on an idle core |

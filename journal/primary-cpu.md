@@ -102,7 +102,7 @@ The check, the marker, the xid, the sequence and `currval` still add about half 
 
 ## Commit 2803f6e against e453cbd
 
-The builds took turns on an idle 32-core machine, with PostgreSQL 18 as 1+2 and its files in memory. [Real programs](../docs/performance.md#real-programs) has the share of transactions that each rescues.
+The builds took turns on an idle 32-core machine, with PostgreSQL 18 as 1+2 and its files in memory. [Real programs](earlier-figures.md#real-programs) has the share of transactions that each rescues.
 
     go run ./bench --only '^cost/' --sides '^Holdfast$' --pg-bin DIR --host-cores 2 --rows 100000 --for 3s --warmup 2s
     go run ./bench --fleet --only fleet/crash --sides 40000 --pg-bin DIR --rows 100000 --backends 400 --rate 10000 --for 15s --warmup 5s

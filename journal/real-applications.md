@@ -1,6 +1,6 @@
 # Measuring with real programs
 
-**Decision.** `scripts/applications` runs fifteen programs behind a recorder on the wire, and counts without asking the proxy. [The manual](../docs/performance.md#real-programs) has the method and the figures.
+**Decision.** `scripts/applications` runs fifteen programs behind a recorder on the wire, and counts without asking the proxy. [The manual](earlier-figures.md#real-programs) has the method and the figures.
 
 ## The problem
 

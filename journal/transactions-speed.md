@@ -6,7 +6,7 @@ We fixed the two gaps that were waits and not work: pipelined reads, and tempora
 ## The problem
 
 The target was twice PgBouncer on TPC-B and sysbench with one pooler core. An earlier measurement of 3599dc4 had 1.3x to 1.6x, and safeguards had since added statements to every block.
-[`experiments/transactions`](../experiments/transactions) gives the rate with each side's CPU. [The manual](../docs/performance.md#one-pooler-core) has the method and the table: 0.8x to 1.2x.
+[`experiments/transactions`](../experiments/transactions) gives the rate with each side's CPU. [The manual](earlier-figures.md#one-pooler-core) has the method and the table: 0.8x to 1.2x.
 
 The machine was otherwise idle, but runs of 2 s differ by up to a quarter. So only differences of that size are sure.
 
