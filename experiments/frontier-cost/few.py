@@ -30,14 +30,14 @@ def counts(http):
 
 
 def measure(dsn, http, script, clients, rate=None):
-    """The median of the latencies in µs, after the first half second."""
+    """The median of the latencies in µs, after the first 1.2 s."""
     before = counts(http)
     with tempfile.TemporaryDirectory() as logs:
-        subprocess.run([BIN + "/pgbench", "-n", "-T", os.environ.get("SECONDS_EACH", "2"), "-c", clients, "-j", clients, "-f", f"{folder}/{script.removesuffix('-C')}", "-l",
+        subprocess.run([BIN + "/pgbench", "-n", "-T", os.environ.get("SECONDS_EACH", "3"), "-c", clients, "-j", clients, "-f", f"{folder}/{script.removesuffix('-C')}", "-l",
                         *(["-C"] if script.endswith("-C") else ["-M", "prepared"]), *(["-R", rate] if rate else []), dsn], cwd=logs, check=True, capture_output=True)
         rows = sorted((int(f[4]) + int(f[5]) / 1e6, int(f[2]) - int(f[6] if rate else 0)) for name in os.listdir(logs) for f in map(str.split, open(f"{logs}/{name}")))
-    times = sorted(took for at, took in rows if at > rows[0][0] + 0.5)
-    return f"{times[len(times) // 2]}:{len(times) / (rows[-1][0] - rows[0][0] - 0.5):.0f}/s", [(b - a) / len(rows) for a, b in zip(before, counts(http))]
+    times = sorted(took for at, took in rows if at > rows[0][0] + 1.2)
+    return f"{times[len(times) // 2]}:{len(times) / (rows[-1][0] - rows[0][0] - 1.2):.0f}/s", [(b - a) / len(rows) for a, b in zip(before, counts(http))]
 
 
 try:

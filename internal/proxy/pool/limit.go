@@ -247,3 +247,9 @@ func (s *Scheduler) PrimaryBusy() float64 {
 	}
 	return 0
 }
+
+// PrimaryCrowded reports whether the fleet has lately had more backends runnable there than it needs.
+func (s *Scheduler) PrimaryCrowded() bool {
+	at := s.server(s.primary)
+	return at.crowding > 1 && s.facts.Now-at.askedAt < 3*measureEvery
+}

@@ -164,6 +164,7 @@ type Relay struct {
 	visibility   proof.Visibility
 	delegates    delegates
 	lone         placing.Lone
+	few          placing.Few[control.CancelKey]
 	zone         route.Zone
 	servingSince time.Duration
 	resetting    int // calls that reset standbys' counters, under way

@@ -17,7 +17,7 @@ func (s *Session) route() {
 	if !w.plan.Surveyed() && !s.survey() {
 		return
 	}
-	if w.plan.Read() && !w.avoid.Replicas() && !s.largeRead.Is(w.first) && r.cfg.ReplicaReads && r.view.Share > 1 && !s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault) && !r.servesAlone(w) {
+	if w.plan.Read() && !w.avoid.Replicas() && !s.largeRead.Is(w.first) && r.cfg.ReplicaReads && r.view.Share > 1 && !s.eagerSettings().DefaultsToSnapshot(s.class.snapshotDefault) && !s.soonerOnPrimary() {
 		if !r.replicasKeepUp() {
 			s.divert()
 			return
@@ -107,8 +107,13 @@ func (b *Backend) inZone() bool {
 	return !b.replica && b.r.zone.Primary || slices.Contains(b.r.zone.Replicas, b.id.Node)
 }
 
-// servesAlone reports whether the primary should serve a read that a replica could.
-func (r *Relay) servesAlone(w *work) bool {
-	return w.proof.Ticket() == 0 && !w.history.Recovered() && !w.train.Planned() && r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) &&
-		w.stackable() && !r.cfg.SessionConsistency && !r.frontier.Latest.Hold
+// soonerOnPrimary reports whether the primary should serve a read that a replica could, since it would share its frontier requests with too few.
+func (s *Session) soonerOnPrimary() bool {
+	r, w := s.r, s.w
+	if w.proof.Ticket() != 0 || w.history.Recovered() || w.train.Planned() || r.cfg.SessionConsistency {
+		return false
+	}
+	lone := r.lone.Note(r.now, r.frontier.RoundTrip(), len(r.active), r.counters.Transactions) && w.stackable()
+	few := r.cfg.ServesFew && r.few.Note(r.now, s.key, r.frontier.Still(), r.sched.PrimaryCrowded()) && w.shape.Quick() && (r.zone.Primary || len(r.zone.Replicas) == 0)
+	return (lone || few) && !r.frontier.Latest.Hold
 }

@@ -199,6 +199,7 @@ func (s *Session) close() {
 	}
 	delete(s.r.sessions, s.key)
 	s.r.expiring.Stop(s)
+	s.r.few.Left(s.key)
 	s.class.leave(s.r.now)
 }
 

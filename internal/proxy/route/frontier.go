@@ -215,7 +215,10 @@ func (f *Frontier) EndLease() { f.leaseEnd = 0 }
 func (f *Frontier) Live(now time.Duration) bool { return now < f.leaseEnd }
 
 // Quiet reports whether the next answer is likely to repeat the latest one.
-func (f *Frontier) Quiet() bool { return f.heard-f.moved >= quietAfter }
+func (f *Frontier) Quiet() bool { return f.Still() >= quietAfter }
+
+// Still returns for how long nothing is known to have been written.
+func (f *Frontier) Still() time.Duration { return f.heard - f.moved }
 
 // Moving reports whether the safe position may be about to advance.
 func (f *Frontier) Moving() bool {

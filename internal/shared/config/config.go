@@ -126,6 +126,9 @@ type Proxy struct {
 	// BlockReads has standbys answer reads within transaction blocks even while few clients are at work, or the block is likely to write. It is off since
 	// that only slows them. Turn it on to try an application, under a light load, as it will run under a heavy one. See journal/block-reads.md.
 	BlockReads bool `toml:"block_reads"`
+	// LightReads has standbys answer short reads even for a few clients beside writes. It is off since that slows them, and spares the primary
+	// nothing. Turn it on for the same purpose as BlockReads. See journal/few-clients.md.
+	LightReads bool `toml:"light_reads"`
 	// RetakeUnprovenLocks lets a session keep its advisory locks also when the primary's host has fallen silent, or a relay stands between. It is off
 	// since the backend may then have ended earlier, and a taker who wrote nothing leaves no trace. Turn it on if that does less harm than
 	// ending every holder at such a failover. See journal/advisory-locks.md.

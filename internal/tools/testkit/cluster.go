@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"holdfast/internal/shared/config"
 	"holdfast/internal/tools/local"
 )
 
@@ -32,6 +33,13 @@ func StartCluster(t T, o local.Options) *Cluster {
 	}
 	if o.Port == 0 {
 		o.Port = Ports(t, local.PortSpan)
+	}
+	configure := o.Configure
+	o.Configure = func(member string, f *config.File) {
+		f.Proxy.LightReads = true // a test has few clients, and must still reach the replicas
+		if configure != nil {
+			configure(member, f)
+		}
 	}
 	LogOnFailure(t, func() string { return local.LogTails(o.Dir, 25) })
 	cluster, err := local.Start(Context(t), o)

@@ -21,6 +21,7 @@ type Config struct {
 	Zone                string // whose replicas are preferred, if any
 	ReplicaReads        bool
 	AlwaysDelegates     bool // replicas answer reads in blocks also where that does not pay
+	ServesFew           bool // the primary answers the short reads of a few clients, beside writes
 	RetakeUnprovenLocks bool
 	SessionConsistency  bool          // a read need only see its own session's commits
 	ReplicaWait         time.Duration // for a replica to catch up, before the primary serves a read
