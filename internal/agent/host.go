@@ -100,6 +100,7 @@ func (p *published) refresh() {
 	state.Known = slices.Concat(s.Record.Removed, s.Record.Readmitted)
 	for _, m := range s.Record.Members {
 		node := control.Node{Name: m.Name, SQLAddr: m.SQLAddr, AgentAddr: m.AgentAddr, Zone: m.Zone, Successor: m.Name == s.Successor, SharesFiles: s.SharesFiles}
+		node.NextHome = s.Record.Move.Wanted() && slices.Index(s.Record.Move.Voters, m.Name) == 0
 		for i, voters := range [][]string{s.Record.Voters, s.Record.Next} {
 			if slices.Contains(voters, m.Name) {
 				node.Votes |= 1 << i

@@ -75,6 +75,7 @@ type Proxy struct {
 	standing standingNote // only on the loop
 
 	admissions admissions // only on the loop
+	ahead      login.Ahead
 
 	// The rest is for upgrades.
 	process     *handover.Process
@@ -292,6 +293,7 @@ func (p *Proxy) setView(v control.View) {
 		p.standing.nodes = v.Nodes
 	}
 	if !p.quit {
+		p.openAhead(v)
 		p.relay.SetView(v)
 	}
 }

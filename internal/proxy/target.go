@@ -46,3 +46,12 @@ func (p *Proxy) backendTLS(addr string) *tls.Config {
 func mayAwaitAdmission(t login.Target, err error) bool {
 	return t.TLS == nil && !control.IsLoopback4(t.Addr) && login.MayWantCertificate(err)
 }
+
+// openAhead has a move's pause cover the first round trips of the logins that will follow it, which may cross the link.
+func (p *Proxy) openAhead(v control.View) {
+	for _, n := range v.Nodes {
+		if n.NextHome && v.Draining {
+			p.ahead.Prepare(p.life, p.target(n.SQLAddr), min(p.relay.Clients(), v.Share/4+1)) // the most that a backlog starts with
+		}
+	}
+}

@@ -59,7 +59,12 @@ func (p *Proxy) logIn(ctx context.Context, node control.Node, who relay.Identity
 	var refusal error
 	if !w.outdated.Load() {
 		target := p.target(node.SQLAddr)
-		server, err := login.Dial(ctx, target, who.User, who.Database, w.Credentials, settings)
+		var server *login.Server
+		line, err := p.ahead.Open(ctx, target)
+		if err == nil {
+			netloop.Reached(ctx, line.Socket)
+			server, err = line.LogIn(ctx, who.User, who.Database, w.Credentials, settings)
+		}
 		if mayAwaitAdmission(target, err) && wait.Sleep(ctx, admissionTime) == nil {
 			server, err = login.Dial(ctx, target, who.User, who.Database, w.Credentials, settings)
 		}

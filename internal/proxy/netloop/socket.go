@@ -61,10 +61,9 @@ func (from Source) Dial(ctx context.Context, network, addr string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	if reached, is := ctx.Value(reachedKey{}).(func(time.Duration)); is {
-		reached(rawio.RoundTrip(c))
-	}
-	return &socket{Conn: c, dialled: true}, nil
+	s := &socket{Conn: c, dialled: true}
+	Reached(ctx, s)
+	return s, nil
 }
 
 type reachedKey struct{}
@@ -72,6 +71,14 @@ type reachedKey struct{}
 // WithReached has Dial report the round trip of each handshake.
 func WithReached(ctx context.Context, reached func(trip time.Duration)) context.Context {
 	return context.WithValue(ctx, reachedKey{}, reached)
+}
+
+// Reached reports that of a connection which Dial has opened, perhaps for another context.
+func Reached(ctx context.Context, c net.Conn) {
+	reached, wanted := ctx.Value(reachedKey{}).(func(time.Duration))
+	if s, is := c.(*socket); is && wanted {
+		reached(rawio.RoundTrip(s.Conn))
+	}
 }
 
 // unwrap finds the socket in nc, and closes nc if there is none. If nc is TLS, it

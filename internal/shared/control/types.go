@@ -22,6 +22,8 @@ type Node struct {
 	AgentAddr string // host:port
 	Zone      string `json:",omitempty"`
 	Successor bool   `json:",omitempty"` // it will most likely be the next primary
+	// NextHome says that the home is about to move to its region, and that it is to be the primary.
+	NextHome bool `json:",omitempty"`
 	// SharesFiles says that some of the cluster's nodes see the same files.
 	SharesFiles bool `json:",omitempty"`
 	// Votes has a bit for each set of voters that the node is in. There are two while the voters change.

@@ -41,8 +41,16 @@ type Server struct {
 	Notices []byte    // whole messages
 }
 
-// Dial logs in to a server. The server's own refusal is returned as a *wire.Error.
-func Dial(ctx context.Context, t Target, user, database string, c Credentials, params []Setting) (*Server, error) {
+// Line is a connection to a server that is ready for a login. The server gives it no backend's place until then.
+type Line struct {
+	conn    net.Conn
+	Socket  net.Conn // beneath any TLS
+	addr    string
+	binding []byte
+}
+
+// Open takes the round trips that do not depend on who logs in.
+func Open(ctx context.Context, t Target) (*Line, error) {
 	if t.Dial == nil {
 		t.Dial = new(net.Dialer).DialContext
 	}
@@ -50,23 +58,40 @@ func Dial(ctx context.Context, t Target, user, database string, c Credentials, p
 	if err != nil {
 		return nil, err
 	}
-	d := &dialling{Server: Server{Conn: conn}, user: user, credentials: c}
-	err = interruptibly(ctx, conn, func() error {
-		if t.TLS != nil {
-			if err := d.startTLS(t); err != nil {
-				return err
-			}
-		}
+	l := &Line{conn: conn, Socket: conn, addr: t.Addr}
+	if t.TLS == nil {
+		return l, nil
+	}
+	if err := interruptibly(ctx, conn, func() error { return l.startTLS(t) }); err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("log in to %s: %w", t.Addr, err)
+	}
+	return l, nil
+}
+
+// Dial logs in to a server. The server's own refusal is returned as a *wire.Error.
+func Dial(ctx context.Context, t Target, user, database string, c Credentials, params []Setting) (*Server, error) {
+	l, err := Open(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return l.LogIn(ctx, user, database, c, params)
+}
+
+// LogIn is the rest of Dial.
+func (l *Line) LogIn(ctx context.Context, user, database string, c Credentials, params []Setting) (*Server, error) {
+	d := &dialling{Server: Server{Conn: l.conn}, user: user, credentials: c, binding: l.binding}
+	err := interruptibly(ctx, l.Socket, func() error {
 		return d.logIn(append([]Setting{{"user", user}, {"database", database}}, params...))
 	})
 	if err == nil {
 		return &Server{Conn: d.Conn, PID: d.PID, Params: d.Params, Notices: d.Notices}, nil
 	}
-	conn.Close()
+	l.Socket.Close()
 	if d.refusal != nil {
 		return nil, d.refusal
 	}
-	return nil, fmt.Errorf("log in to %s: %w", t.Addr, err)
+	return nil, fmt.Errorf("log in to %s: %w", l.addr, err)
 }
 
 // dialling is one login to a server in progress.
@@ -79,12 +104,12 @@ type dialling struct {
 	refusal     *wire.Error
 }
 
-func (d *dialling) startTLS(t Target) error {
-	if _, err := d.Conn.Write(startupPacket(sslRequest, nil)); err != nil {
+func (l *Line) startTLS(t Target) error {
+	if _, err := l.conn.Write(startupPacket(sslRequest, nil)); err != nil {
 		return err
 	}
 	var answer [1]byte
-	if _, err := io.ReadFull(d.Conn, answer[:]); err != nil {
+	if _, err := io.ReadFull(l.conn, answer[:]); err != nil {
 		return err
 	} else if answer[0] != 'S' {
 		return fmt.Errorf("%w: the server does not offer it", ErrTLS)
@@ -94,14 +119,14 @@ func (d *dialling) startTLS(t Target) error {
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(t.Addr) // it has been dialled, so it parses
 	}
-	secure := tls.Client(d.Conn, config)
+	secure := tls.Client(l.conn, config)
 	err := secure.Handshake()
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return fmt.Errorf("%w: %w", ErrTLS, err)
 	} else if err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	d.Conn, d.binding = secure, channelBinding(secure.ConnectionState().PeerCertificates[0])
+	l.conn, l.binding = secure, channelBinding(secure.ConnectionState().PeerCertificates[0])
 	return nil
 }
 
