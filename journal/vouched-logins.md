@@ -26,6 +26,16 @@ Each method has a role of its own. Making those members of `holdfast_certificate
 
 With 300 logins waiting on a frozen `slapd`, a crash took 0.29 s from the kill to five sessions' commits. The next two, with nothing waiting, took 0.36 and 0.52 s. That was one run, on three cores shared with a benchmark.
 
+Ten more crashes alternated between a healthy `slapd` and a frozen one, on which 300 clients kept logging in. From the kill to an open transaction's commit took 0.26 to 0.53 s (median 0.32) and 0.29 to 0.41 s (median 0.33).
+
+## Other clients and servers
+
+| Tried | Result |
+|---|---|
+| `ldaps://` to OpenLDAP, behind a first URL that is down | It admits the right password and refuses a wrong one. A certificate of another authority gives 57P03 |
+| libpq 18.6, with the token from `PQsetAuthDataHook` | It logs in, both after asking the proxy for the issuer and scope, and with the issuer's own discovery address. An expired token, another audience and junk get the same 28000 |
+| libpq's built-in device flow, which `psql` would use | Not tried: conda-forge's build lacks `libpq-oauth` |
+
 ## The Unix socket
 
 A session outlives its worker because `TCP_INFO` says how many bytes the dead one had read and written. A Unix socket has no such counts.
