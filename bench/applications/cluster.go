@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -23,9 +24,16 @@ type cluster struct {
 }
 
 func (c *cluster) start(ctx context.Context, o options) (err error) {
-	c.up, err = peers.Start(filepath.Join(o.out, "up.log"), c.binary, "up", "--dir", c.dir, "--engine=postgres", "--pg-bin", o.pgBin,
-		fmt.Sprint("--port=", o.port), fmt.Sprint("--backends=", max(local.DefaultBackends, 3*o.users*len(o.programs))))
-	if err != nil {
+	args := []string{c.binary, "up", "--dir", c.dir, "--engine=postgres", "--pg-bin", o.pgBin,
+		fmt.Sprint("--port=", o.port), fmt.Sprint("--backends=", max(local.DefaultBackends, 3*o.users*len(o.programs)))}
+	if o.mode == "assess" { // an assessment says what replicas can answer, not what they do for a few users
+		path := filepath.Join(o.out, "assess.toml")
+		if err := os.WriteFile(path, []byte("[proxy]\nlight_reads = true\n"), 0o644); err != nil {
+			return err
+		}
+		args = append(args, "--config", path)
+	}
+	if c.up, err = peers.Start(filepath.Join(o.out, "up.log"), args...); err != nil {
 		return err
 	}
 	if err := c.up.Await(ctx, func(context.Context) (err error) {
