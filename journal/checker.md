@@ -343,3 +343,50 @@ After its fix, with 48 ordinary sessions on five driver modes and a load average
 | 18 | `tides`, mostly in async mode | 110 | 10 | 0 | 0 | 0.8 s |
 
 Two earlier runs of about 230 kills each were stopped by a time limit before their check. They had dropped nobody, and are not counted.
+
+## With the shortcuts, on commit 10bb769e
+
+A tester who wrote none of the product, a model, ran the independent checker on PostgreSQL 18, on eight cores of its own. Its 470 clients work in a closed loop, and kept those cores 85 to 95% busy.
+Each run but the first gave every node and proxy a network namespace, and had three zones. Each of those played kills, pauses, partitions, old and empty disks, a lost zone, switchovers, and killed or hung workers and keepers.
+
+The load gained what an ORM sends, with `proxy.block_reads = true`: reads within blocks, sessions that share their statements' names and texts but differ in search path, role, tenant and time zone,
+and seven kinds of DDL on the tables that they read. A played bad proxy tripped all five new checks. No counter shows the short path, so its use is inferred from the statements.
+
+| Nodes | Runs | Faults | Failovers | Acknowledged writes | Lost or doubled writes, stale or wrong answers |
+|---|---|---|---|---|---|
+| 3 | 4 | 115 | 76 | 808,588 | 0 |
+| 7 | 3 | 88 | 55 | 368,810 | 0 |
+
+Only one of the seven runs had no violation of any kind. The checker was corrected between them, and the seeds differ.
+
+| Violation | Count | Cause |
+|---|---|---|
+| 40001 for a block, with no failover | 1 block | **A bug.** It had seen only errors, under savepoints, and was displaced from a lock's queue and run again. `Displacement.NoteReply` does not hear of errors. A case repeats it |
+| 40001 for a lone write at a worker's death, 10 s after a promotion | 12 | **Probably a bug**, by reading. `EndEarlyReaders` had terminated sessions for a failover slot, and `LastTerminates` takes all but the fence's for an operator's |
+| 2D000 for a lone `CALL` of a procedure that commits | 1 | **A bug of unknown cause.** See [the leads](open-leads.md#left-by-the-checker-on-commit-10bb769e) |
+| 10.05 to 10.09 s, and then the answer | 4 | A majority came back just before their limit, and they then had to run. One takes no lock, so that is a miss of P7 |
+| 10.0 to 10.5 s, and then 53300, for a write to a hot row | 4 | Probably a wait for the row's lock, which P7 leaves out, and then the queue. A record does not show that wait |
+| 10.1 to 12.1 s for such writes | 15 | The checker's own. In those examined, its block held a table while it waited for a proxy that was cut off, and an `ALTER TABLE` queued behind it |
+| 40001 for a lone write at a worker's death | 4 | Documented: the load terminated backends directly, every few seconds. So the check could not test the promise. That work now has its own database |
+| 25006 at a commit | 1 | The known `deferred_key_under_a_read_only_savepoint` |
+| 57P03 after 1.4 s; 08006 after a `LISTEN`; 08007 in place of 55000 | 1 each | Documented, and the checker did not know. The first is a prepare's error, given once more |
+| A stream misses a commit | 111 | The checker's own: it looked for the new database's rows in the stream |
+
+One guess was wrong. Displaced writes seemed to starve behind newer ones, since `triesAgain` holds them while anybody waits for a lock. A case with one such write had it served 0.8 s after its lock was free.
+
+### Regions
+
+Two regions of three nodes, 80 ms apart, had 11 moves, eight of them beside a cut or a kill, and four further cuts: 123,803 acknowledged writes, with none lost or doubled and no wrong answer. One move was given up, as transactions did not finish.
+The far proxies could not carry this load, even with pauses six times as long, since each far block keeps hot rows for several round trips. They gave 53300, and in the lighter run 15 of their requests took 10.0 to 10.6 s.
+In the heavier one 79 requests took up to 19 s, most of them behind an `ALTER TABLE`. Cancels across the cut link were lost, as is known.
+
+Seven takeovers, four with the old home still writing, had 296,401 acknowledged writes that were held to the promises.
+
+| | |
+|---|---|
+| Writes lost from before the printed time | 0 |
+| That time, before the cut | 68 to 123 ms |
+| The first new write, after the command began | 0.3 to 0.6 s |
+| The old home's last write, after the link's return | 0.3 to 0.8 s |
+| Old sessions that the new home served | 0 |
+| Requests that could not commit, and got FATAL 08007 in place of 57P01 | 51 in four takeovers. `leaveCluster` takes any end of a transaction for a commit. A case repeats it for `ROLLBACK` |

@@ -90,18 +90,22 @@ Earlier, `TestLogicalSlotsOutliveAnUnseenSwitchoverButNoFailover` failed three t
 Commits 0aaa660 and 374adea never reached this history, and their code is gone.
 Two tests failed there once each, for unknown reasons: `TestTheBudgetHoldsInPgStatActivity`, with 13 backends of 12 as a proxy thawed, and `TestRandomProgramsWhileBackendsChangeHands` on 18 with seed 70.
 
-## The checker on commits 1e189d2f and b9a77af0
+## Left by the checker on commit 10bb769e
 
-It ran on three nodes and on seven, through 19 faults and about 19,000 acknowledged writes, while other work kept the load of 32 cores at 90 to 210. No write was lost and no read was stale. Both runs failed, and starvation is likely but not shown.
+Two runs on commits 1e189d2f and b9a77af0 had failed beside a load of 90 to 210 on 32 cores. They were [repeated on cores of their own](checker.md#with-the-shortcuts-on-commit-10bb769e), with 1.2 million acknowledged writes and none lost.
 
-| Violation | Three nodes | Seven |
+| Then | Now |
+|---|---|
+| 1,268 requests over 10 s, in 19 faults | 23 in 203 faults, of which the checker caused up to 15, and none over 12.2 s. So most of the earlier ones were probably starvation |
+| 283 refusals at 8.6 to 8.8 s; two lost cursors; a lost cancel; a block ended by a drain | None, though only one drain was played |
+| 40001 for an unanswered write at a worker's death | Repeated. The load's own direct terminates explain it, as the manual says |
+| 55P03 for a plain read | The checker's own. In each of 20 more, the load's `ALTER TABLE` on that table had been under way for the whole `lock_timeout` |
+
+These are open.
+
+| Lead | How often | What is known |
 |---|---|---|
-| A request over 10 s | 41 | 1,227 |
-| Refused early, at 8.6 to 8.8 s in the samples | 0 | 283 |
-| 40001 for an unanswered write, when a keeper and then its worker were killed | 6 | 0 |
-| 55P03 for a plain read, with no known holder of the lock | 1 | 1 |
-| A small cursor lost, as the keeper ended a worker that was runnable | 0 | 2 |
-| A cancel lost; a block ended by a drain | 0 | 1 each |
-
-It has to be repeated on idle cores. Its runs with cut links gave no verdict, since it reads the nodes directly and they no longer admit that.
-Its setup also stalled a worker, by a search of a long Query for each of its statements (`long_script_stalls_the_proxy`, fixed). That may be what stalled the loop ahead of a starved proxy's 08007 too.
+| A lone prepared `CALL` of a procedure that commits gets 2D000 from the server | Twice, with no failover | Something of the proxy's probably ran ahead of it in its transaction, which PostgreSQL 18 takes for a block. DDL ran beside it. DDL between its Bind and Execute does not repeat it, and nor did 7,000 calls with `log_statement = all` |
+| A session with a `statement_timeout` of a few milliseconds gets FATAL 08006, "the server refuses one of its settings: canceling statement due to statement timeout" | 22 times, all with `log_statement = all` | The prelude runs under that timeout, and `Backend.misfit` ends the session when that repeats |
+| A switchover beside a busy far region gives 57P03 | About 120 requests in ten switchovers | They took up to 20 s to find a moment with no transaction. Nearly all of the errors were the far proxy's, which was already giving 53300 |
+| A far proxy answers or refuses after up to 10.6 s | 15 requests in 11 faults | Some take no lock. Round trips on the link probably do not count as waiting |
