@@ -106,6 +106,6 @@ These are open.
 | Lead | How often | What is known |
 |---|---|---|
 | A lone prepared `CALL` of a procedure that commits gets 2D000 from the server | Twice, with no failover | Something of the proxy's probably ran ahead of it in its transaction, which PostgreSQL 18 takes for a block. DDL ran beside it. DDL between its Bind and Execute does not repeat it, and nor did 7,000 calls with `log_statement = all` |
-| A session with a `statement_timeout` of a few milliseconds gets FATAL 08006, "the server refuses one of its settings: canceling statement due to statement timeout" | 22 times, all with `log_statement = all` | The prelude runs under that timeout, and `Backend.misfit` ends the session when that repeats |
+| A session with a `statement_timeout` of a few milliseconds gets FATAL 08006, "the server refuses one of its settings: canceling statement due to statement timeout" | 22 times, all with `log_statement = all` | The prelude runs under that timeout, and `Backend.misfit` ends the session when that repeats. One of them had no timeout of its own, so it probably met one that another session had left on the backend |
 | A switchover beside a busy far region gives 57P03 | About 120 requests in ten switchovers | They took up to 20 s to find a moment with no transaction. Nearly all of the errors were the far proxy's, which was already giving 53300 |
 | A far proxy answers or refuses after up to 10.6 s | 15 requests in 11 faults | Some take no lock. Round trips on the link probably do not count as waiting |
