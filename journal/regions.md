@@ -36,12 +36,49 @@ Before the first epoch there is no home, so the region whose name sorts first is
 It needs four guards. A far node claims no epoch, and is a candidate only when a switchover names it, so a failover stays at home. A far winner gives no leave to rebuild before it opens, since it is in none of the record's quorums.
 And one that cannot commit in its region resigns after 6 s.
 
-Waits in ten moves at 80 ms: up to 1.4 s on the new home's proxy, and 2.4 to 3.2 s on the old home's, against an aim of 2 s. That proxy has its lease about 1 s after the old primary's last answer.
-The rest is cold backends: a login takes about eight round trips, and the slowest requests were reads that waited for the new standbys' first backends.
+### The wait in a move
 
-[Naming the far node as successor](../experiments/regions/warm-successor.patch) 3 s ahead, so that proxies open backends there, gave 2.4, 2.9 and 2.9 s. The reserve opens one backend at a time, and none on the other far standbys. It was left out.
+The old home's clients first waited 2.2 to 3.2 s at 80 ms, against an aim of 2 s. A trace of one move gave these parts:
+
+| Part | Round trips | Took |
+|---|---|---|
+| Both regions' traffic is held until the far proxy's blocks have ended, and the far node has the log | 3 to 6 | 0.3 to 0.45 s |
+| The election, and the news of it back across the link | 3 | 0.25 to 0.4 s |
+| A login: TCP, the request for TLS, TLS, the startup packet, two for SCRAM, and the proxy's questions | 7 | 0.6 to 0.8 s |
+| The backend is proved against the role and the frontier | 2 | 0.2 s |
+| Eight clients queue for two backends, and a read waits for a login to a replica | up to 11 | 0.9 s |
+| The request itself | 1 to 4 | 0.1 to 0.35 s |
+
+Each row below has the changes above it. The figure is the longest wait on the old home's proxy in each move, on three cores of a busy machine, whose load moves it by 0.3 s.
+
+| Change | Runs, in seconds | Over 2 s |
+|---|---|---|
+| None | 2.17 to 3.20; 2.44, 2.80; 2.05 to 2.31 | 16 of 16 |
+| The pool knows that the primary is far | 2.01 to 2.21; 1.72 to 2.79; 2.24 to 2.48 | 12 of 16 |
+| The far proxies are drained first | 1.72 to 1.97; 1.74 to 2.29 | 3 of 20 |
+| Lines to the next primary are opened during the pause | 1.40 to 2.01; 1.41 to 1.72 | 1 of 20 |
+| The same on PostgreSQL 15, whose logins were not traced | 1.57 to 2.30 | 3 of 10 |
+
+The pool allowed two logins at once, and passed on the last primary's limit on backends at work. Both rules spare a server's cores, and a far backend is nearly always on its way. The kernel's round trip of the first handshake now scales the one and lifts the other. Under 10 ms nothing changes.
+Timing the handshake in the proxy would have taken a busy proxy for a distant one, and brought a storm of logins just at a crash under peak load.
+
+The head start costs the far proxy's clients: in the last pair of runs their longest wait was 0.85 to 1.0 s before, and 1.0 to 1.4 s after. A line has no startup packet yet, so it takes nothing of the budget.
+In the two slow moves that were read, the new primary took twice as long to open its epoch, and both proxies waited for that.
+
+[Naming the far node as successor](../experiments/regions/warm-successor.patch) 3 s ahead, so that proxies open whole backends there, gave 2.4, 2.9 and 2.9 s. The reserve is sized for a near primary, and home reads cross the link meanwhile. It was left out.
+Two more round trips could go, by TLS without the request (PostgreSQL 17 on) and by sending the questions behind SCRAM's last message. Neither was built.
+
+### Copies across the link
 
 A former primary first rewound from a standby across the link, which took 43 s for 15 MiB. It now prefers its own region's, and the primary to any across the link.
+
+| Cause | Before | After |
+|---|---|---|
+| A round trip for each file, on four connections. Each round now asks about 128 files or 1,024 pages | 39 s to catch up after the WAL had gone, and up to 50 s for a copy | The files take 6 to 8 s in two runs, and 14 to 25 s in two others |
+| A standby whose WAL was gone seemed to stream, since at 80 ms its receiver is connected for most of each refused attempt. It now has to gain some log | 18 to 20 s before the copy began | Under 1 s |
+
+The second showed only once the first was mended. In a sample of the sockets, what is left was bandwidth: three nodes each stream the WAL since their source's checkpoint, through the experiment's tunnel, beside the files.
+The far region follows again 16 to 32 s after the link's return.
 
 ## A takeover
 
@@ -89,13 +126,29 @@ The random schedules missed the removal of four of five guards that were tried, 
 
 One run by hand each, on one host, covered these: a region added to a running cluster, a region that comes back empty before and after a takeover, a failover slot, an unlogged table and `ALTER SYSTEM` through a move, and an archive through a takeover.
 
+### With real processes
+
+`experiments/regions`, as 3+3 nodes 80 ms apart, with the default timers. No acknowledged write was lost or doubled, apart from the takeovers' below.
+
+| Scene | PostgreSQL 18 | PostgreSQL 15 |
+|---|---|---|
+| Ten moves | No error or ended session, in each of four runs | The same, in one |
+| 18 moves with the link cut or either primary killed, at each of six steps | Each ends with one primary, in the new region, within 17 s | Not run |
+| The link is cut for 15 s | No error at home, and a longest wait of 44 to 151 ms in three runs. The far region streams 2.3 s after its return | 36 ms, 2.1 s |
+| 650 MB of WAL during a cut, with 64 MB kept | No `pg_wal` passes 145 MB | 167 MB |
+| A takeover: the first write after the command | 0.7 s | 0.9 s |
+| The unfenced old home's last write after the link's return | 0.6 s | 0.3 s |
+| Lost writes whose xids were noted, and which `pg_waldump` lists after the printed position | 1,917 of 1,917 | 1,792 of 1,792 |
+
+The cut moves and the takeover on 18 were run before lines were opened ahead.
+
 ## What is left
 
 | | What is known |
 |---|---|
-| A move keeps the old home's clients waiting up to 3.2 s, and the aim is 2 s | See above. The pool would have to open backends on all the new voters ahead of time, several at once |
-| A rewind or a copy across the link takes up to 50 s even for a tiny database | `matchFiles` spends a round trip on each file, on four connections. The queries should be pipelined. All far nodes do it at once, so the region has no copy meanwhile. One should go first, and be the others' source |
+| A move can keep the old home's clients just over 2 s on starved cores | See above. It has been measured only with eight sessions on each proxy |
+| All far nodes copy at once, so the region has no database meanwhile | One should go first, and be the others' source |
 | Nobody else has checked a record of clients | `experiments/regions` checks only lost and doubled writes, fresh reads and one setting, with 16 sessions. The drill has no regions |
 | Far standbys serve no reads | It needs each proxy's region, and a frontier that lists only that region's replicas |
-| A far proxy's clients can get 53300 after a cut of a few seconds | Seen in four of the six moves that were cut so. Not looked into |
-| Not tried | Your own etcd, PostgreSQL 15, a restore from the archive after a takeover, subscriptions, the status page in a browser, and a round trip above 80 ms. The chart has no regions |
+| A far proxy's clients can get 53300 after a cut of a few seconds | Seen in four of the six moves that were cut so, and in one since the pool knows of distance. Not looked into |
+| Not tried | Your own etcd, a restore from the archive after a takeover, subscriptions, the status page in a browser, and a round trip above 80 ms. The chart has no regions |
