@@ -26,6 +26,29 @@ A later primary's commits are on a majority, the new cluster needs a majority, a
 
 The command does not edit `agent.pg_bin`, since the file may be a template's output.
 
+## Columns' versions
+
+PostgreSQL 15.20 gives every column the option `pg_attver`, and stores that version in composite values. `pg_dump` of 18.6 passes it on as a user's option, which its server refuses.
+
+| Option | |
+|---|---|
+| Tell the operator to install a newer 18 | It was so at first, and the test cleared the option by hand. There need not be a newer one yet |
+| Clear `attoptions`, as the test did | It also loses `n_distinct`, and the parameters of an index's operator class |
+| Always take that one option out | A release that knows it carries the versions over, and should get them |
+| **Take it out of the copy, unless the new release's own columns have it** | Chosen. It is an `UPDATE` of the catalog, since `ALTER TABLE` reaches no dropped column |
+
+Composite values that were stored before an `ALTER TYPE` read the same on 18.6. Nobody could try what a later 18 makes of their versions.
+
+## A run that is cut
+
+Files were moved into `state.before-upgrade`, and a mark was made in it. A kill in between left a node that lacked its votes or its database, and that only `--undo` could mend.
+They now move into a folder of another name, whose rename is the last step. Whoever locks the node next, the command or the agent, puts back what is in it. Taking the absence of a mark for that would have rolled back a node whose old files were half deleted.
+The command's programs now die with it, since a `pg_upgrade` that was left over would work on the next run's paths.
+
+A cluster that ea48181 had made, with an archive and the ORM mix's tables, was killed by hand in `cp`, the copy's start, `initdb`, the check, `pg_restore` and `pg_resetwal`, and at three renames on the primary and the last on each standby.
+The old files' bytes were the same after each. The old cluster started with the same 15,600 lines of its dump, and the next run gave those on 18.6.
+`holdfast up` looks at the data directory's release before it starts an agent, so after a kill at the very last rename it refuses until the command has run again.
+
 ## What is shown
 
 One test takes three nodes from 15 to 18 and back, with two refusals on the way, and compares the old directory's bytes after a failure. No large database has been timed.

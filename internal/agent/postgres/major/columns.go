@@ -16,7 +16,7 @@ import (
 
 const (
 	hasVersion = "attoptions::text ~ '[{,]pg_attver='"
-	// RESET would ignore that option, and reach no dropped column.
+	// ALTER TABLE would reach no dropped column.
 	dropVersions = `update pg_attribute set attoptions = nullif(array(select o from unnest(attoptions) o where not starts_with(o, 'pg_attver=')), '{}') where ` + hasVersion
 )
 
