@@ -35,6 +35,7 @@ func TestWritesAreRecognised(t *testing.T) {
 		`select * from t for update`:                                      nil,
 		`UPDATE /* a remark */ "s"."t" SET v = 1`:                         {{"update", "t"}},
 		`insert into t values (1) on conflict (k) do update set v = 1`:    {{"insert", "t"}},
+		`CREATE FUNCTION pg_temp.f() AS $$ BEGIN INSERT INTO "tags" ..`:   {{"insert", "tags"}},
 		"-- name\nWITH d AS (DELETE FROM a RETURNING *) INSERT INTO b ..": {{"delete", "a"}, {"insert", "b"}},
 	} {
 		if got := newQuery(sql, "", nil).writes; !slices.Equal(got, want) {

@@ -27,7 +27,7 @@ type write struct{ verb, table string }
 // These patterns know only the programs' own SQL. They leave the count independent of the proxy's analysis.
 var (
 	commentPattern  = regexp.MustCompile(`(?s)/\*.*?\*/|(?m:^\s*--[^\n]*)`)
-	writePattern    = regexp.MustCompile(`(?i)(?:^|[()])\s*(insert|update|delete)\s+(?:into\s+|from\s+)?(?:"?\w+"?\.)?"?(\w+)`)
+	writePattern    = regexp.MustCompile(`(?i)(?:^|[()]|\bbegin\b)\s*(insert|update|delete)\s+(?:into\s+|from\s+)?(?:"?\w+"?\.)?"?(\w+)`)
 	snapshotPattern = regexp.MustCompile(`(?i)isolation level (repeatable read|serializable)`)
 	constantPattern = regexp.MustCompile(`'(?:[^']|'')*'|\d+`)
 )
