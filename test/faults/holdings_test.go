@@ -83,6 +83,7 @@ func TestHoldersAndListenersWithTheDefaults(t *testing.T) {
 		holdingsStep{"kept cursors answer as PostgreSQL's do", (*holdingsRig).cursorsMatch},
 		holdingsStep{"idle holders keep modes, forms and counts", (*holdingsRig).idleHolders},
 		holdingsStep{"holders in transactions", (*holdingsRig).busyHolders},
+		holdingsStep{"another's rollback does not cost a savepoint its rows", (*holdingsRig).rollbackBesideSavepoint},
 		holdingsStep{"a late claim is refused", (*holdingsRig).lateClaim},
 		holdingsStep{"so is one whose backend was ended in a blocked write", (*holdingsRig).endedInAWrite},
 		holdingsStep{"ten crashes", (*holdingsRig).tenCrashes},
@@ -175,6 +176,32 @@ func (r *holdingsRig) idleHolders(t *testing.T) {
 	job.Exec(t, "insert into log values ('the job is done')")
 	wantRow(t, many, "select pg_try_advisory_lock(6)", "f")
 	wantFailure(t, job, "select pg_advisory_unlock(6)", "FATAL 08006")
+}
+
+// The log does not say whose subtransaction has aborted, but a backend that is killed has sent every error that it had.
+func (r *holdingsRig) rollbackBesideSavepoint(t *testing.T) {
+	primary := r.PrimaryNode(t).DSN
+	pgtest.Connect(t, primary).Exec(t, "begin", "select pg_advisory_xact_lock(17)")
+	nested := r.session(t, 0, "begin", "savepoint a", "insert into log values ('nested')")
+	_, err := nested.Do("Query select pg_advisory_xact_lock(17) | until nothing")
+	testkit.Must(t, err)
+	awaitWaiter(t, primary, "17")
+	r.session(t, 1, "begin", "insert into log values ('undone')", "rollback", "insert into log values ('done')")
+	old, standbys := r.PrimaryNode(t), r.Standbys(t)
+	elect := testkit.Freeze(t, standbys[0].AgentPID, standbys[1].AgentPID)
+	defer elect()
+	local.KillServer(old.DataDir)
+	testkit.Eventually(t, "the proxy hears of its backend's end ahead of the next epoch", func() error {
+		if servers := strings.Join(r.consoles[0].Exec(t, "show servers"), " "); strings.Contains(servers, old.Name) {
+			return fmt.Errorf("it has %s", servers)
+		}
+		return nil
+	})
+	elect()
+	_, err = nested.Must("until ReadyForQuery")
+	testkit.Must(t, err)
+	nested.Exec(t, "commit")
+	wantRow(t, nested, "select count(*) from log where who = 'nested'", "1")
 }
 
 func (r *holdingsRig) busyHolders(t *testing.T) {

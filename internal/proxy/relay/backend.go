@@ -303,6 +303,7 @@ func (b *Backend) message(msg []byte) {
 	case b.queue.Len() == 0:
 		b.violation("a reply to nothing: " + string(kind))
 	case kind == wire.ErrorResponse:
+		b.life.GotError()
 		b.failed(msg)
 	case kind == wire.ReadyForQuery:
 		b.readyForQuery(msg)

@@ -45,9 +45,10 @@ func (s *Session) noteLocksShown() {
 }
 
 // doubtLocks follows the loss of the backend.
-func (s *Session) doubtLocks() {
+func (s *Session) doubtLocks(b *Backend) {
 	if w := s.w; w.basis.Doubt(w.asRun()) {
-		errorLost := w.flight.Asked() > 0 || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
+		noError := b.life.EndedWithNoError() && !w.hadError && w.backendStatus != wire.Failed
+		errorLost := w.flight.Asked() > 0 && !noError || w.out.Len() > 0 && (w.erred || w.backendStatus == wire.Failed)
 		w.tenure.Lost(errorLost, &w.delta)
 		s.r.replays.Add(s, s.firstRun())
 	}

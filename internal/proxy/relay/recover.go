@@ -130,7 +130,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 		return
 	}
 	s.freeze()
-	if s.doubtLocks(); b.replica {
+	if s.doubtLocks(b); b.replica {
 		s.timing().NoteWait(min(r.now-max(b.Progress, w.sentAt), silentReplica))
 	}
 	s.timing().LimitRecovery(w.owesClient(), &w.hold)

@@ -33,6 +33,7 @@ type Signs struct {
 
 	endToEnd, loopback bool // see Connected
 	orderly            bool // see HungUp
+	erred              bool // since it last owed no reply
 	backlog            int  // the bytes that it has sent since it last owed no reply
 
 	ping       ping          // the latest
@@ -119,7 +120,13 @@ func (l *Signs) Received(p []byte) {
 }
 
 // OwesNothing says that the backend has answered all that it was sent.
-func (l *Signs) OwesNothing() { l.backlog = 0 }
+func (l *Signs) OwesNothing() { l.backlog, l.erred = 0, false }
+
+// GotError follows one that leaves the backend alive.
+func (l *Signs) GotError() { l.erred = true }
+
+// EndedWithNoError reports whether all that it sent has come, and nothing that it owed a reply to had failed. A backend sends an error before it rolls anything back.
+func (l *Signs) EndedWithNoError() bool { return (l.end == endedByKill || l.end == endedWithServer) && !l.erred }
 
 // EpochOver says so. The last words of a backend that had advisory locks are then awaited.
 func (l *Signs) EpochOver(hadLocks bool) { l.awaited = hadLocks }

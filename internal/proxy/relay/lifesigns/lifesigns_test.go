@@ -24,6 +24,12 @@ func TestSilenceIsAKillOnlyIfNothingCanHaveBeenLost(t *testing.T) {
 		if l.HungUp(c.orderly, true); l.MayHaveKeptLocks(false) != c.want {
 			t.Errorf("%s: a claim should be allowed: %v", name, c.want)
 		}
+		if l.EndedWithNoError() != c.want {
+			t.Errorf("%s: no error should have been lost: %v", name, c.want)
+		}
+		if l.GotError(); l.EndedWithNoError() {
+			t.Errorf("%s: its error is forgotten", name)
+		}
 		if killed := l.Doubt(control.Backend{}, 0, control.Claim{}).Claim.Killed; killed != (c.want && c.orderly) {
 			t.Errorf("%s: its claim says that it was killed: %v", name, killed)
 		}
