@@ -45,7 +45,7 @@ A row that the proxy had but its client did not is dropped, since no seal covers
 The second analysis is what makes the list short. Whatever the rewriting does not understand stays in the text, keeps its effects, and meets these rules.
 The new text comes from the parser's library, which can leave out parentheses, so it is parsed again and must give the same tree.
 
-`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each of 43 rules, and a test fails for each. CI only checks that the mutants still apply.
+`go test ./test/mutants -run EachRule -timeout 30m -kill` takes out each rule, and a test fails for each. CI only checks that the mutants still apply.
 
 ## Finding a value in a reply
 
@@ -111,6 +111,25 @@ In 12 crashes each on PostgreSQL 15 and 18, 252 transactions were rescued and no
 Without a failover the servers get the same messages as before, and `test/cost` has the same counts. The primary's CPU for such a block was 1,002 µs (749-1,099) before, and 966 µs (796-1,089) with these two changes alone.
 Those are the median and range of nine runs in turns of 3,200 blocks from `pgbench`, at 800 a second, on four cores of a machine whose load was 60.
 
+## The wall clock
+
+We wrote down 71 transactions as Django, Rails, SQLAlchemy, Hibernate, EF Core, Prisma, TypeORM, GORM and Laravel send them, from memory of those, and had each meet two crashes. 26 got 40001.
+Six of those had seen `statement_timestamp()`, which is Django's `Now()`, or `clock_timestamp()`. The drill's `orm` mix has such a trigger, and lost 3 of 11 blocks that had seen an id to it.
+
+Such a *stamp* is one more kind of source. The call is given whatever stores the value that was shown, so a column without a zone, or one that rounds, needs no arithmetic.
+Like a `uuidv7()` it has the transaction's time kept with it, and is refused behind an unseen one, which would now be the later.
+
+| Option for a trigger | Result |
+|---|---|
+| Lend the kept `now()` as the wall clock | Only argued. The client has seen another value |
+| Lend the shown value to every call in the statement | Only argued. A loop that waits for the clock never ends, and a value that the trigger only passed on would be stored elsewhere as the time |
+| **Lend it only where the one call is `NEW.column := clock_timestamp()`** | That body may do nothing else, no code may write or replace the column, and all rows must show the same value. The lent function fails below the first level of triggers, so a cascade's row cannot get its parent's stamp |
+
+## Rows that are read back together
+
+Prisma inserts nested rows without `RETURNING`, and then selects them by their parent. If a query accepts each new row, and has given no more rows than those, it has given just those. The ids are then sorted as they were drawn.
+Up to 8 KiB of such a query's rows are kept, where it was the first row. Matching rows by their given values would also cover a parent that has older rows. It was left out, since a value's output need not be its input.
+
 ## Keeping no more than was seen
 
 Each kind of keeping brings refusals, and a transaction that has seen nothing was rescued without any. So a replay starts with what its kept rows plainly show. If it diverges, it starts over with more:
@@ -130,11 +149,22 @@ With no fault, the xid's query has one more column, and the proxy copies some ro
 | `cost/orm` | 1,550 (1,219-2,009) | 1,535 (1,287-1,995) |
 | `cost/orm-simple` | 1,307 (1,008-1,688) | 1,365 (900-1,707) |
 
+Builds that run [at the same time on one cluster](../experiments/kept-values-cost) do better. A block inserts and updates a row, and is shown an id, a UUID and its time. The primary's backends used 723 µs for it, at 150 blocks a second for each build.
+
+| Against a build | The primary's CPU: median and range of seven runs | `test/cost`, 29 kinds |
+|---|---|---|
+| That is the same | 0.995 (0.977-1.009) | |
+| That keeps nothing | 1.004 (0.980-1.011) | The same statements, packets and rounds |
+| That does not read its sequences for the seal either | 1.040 (1.009-1.051) | The same |
+
 Rewriting takes 0.2 ms for a short insert and 3 to 5 ms for River's, off the proxy's thread. On five starved cores the share of replays that came too late rose from 10% to 25%.
 In a trace on four such cores, 44 waits for a rewriting took over 15 ms, and 448 for the new primary's catalog.
 
 ## What it does not cover
 
-- Ids and UUIDs from triggers and functions, as in Sequelize's `findOrCreate`.
-- A trigger's `CURRENT_TIMESTAMP`, which is a keyword, and `moddatetime`, which is in C.
+- Ids and UUIDs from triggers and functions, as in Sequelize's `findOrCreate`. That alone would take three rules for one library's text: for its exception handler, for a function that the transaction has made, and for rewriting one statement by the rows of the next.
+- A stamp of an `UPDATE` that only a later query shows, and a trigger's stamps on several rows.
+- An id that is shown after an unseen draw on its sequence, as after Laravel's `insert` or Prisma's `createMany` into the same table. Nothing tells what the first run drew.
+- An insert whose `DO NOTHING` skips some rows, `xmin` as EF Core's token, and defaults that compute with an id, the time or `random()`.
+- A trigger's `CURRENT_TIMESTAMP`, which is a keyword, and `moddatetime`, which is in C. Nor the default of a table into which a trigger inserts, as for an audit.
 - A second failover after the epoch has opened and before the replay has caught up. That gets 40001 for its locks. One after it keeps the values again.

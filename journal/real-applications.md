@@ -135,3 +135,8 @@ None of 26,458 checks found a write that was lost or doubled, or an id, UUID or 
 
 On 7a389b3, with the defaults and `--programs mediawiki,django_admin` on 3 cores, 34 crashes rescued 100 of MediaWiki's 100 and 146 of Django's admin's 146. Both forecasts were 100%.
 None of 1,689 requests failed, no session ended, and the longest wait was 0.5 s.
+
+## Sequelize's `findOrCreate`
+
+The recorder did not count its insert, which is within a function, as a write. So Sequelize showed 153 of 153 rescued beside a forecast of 90.4%, and the forecast was the right one.
+With it counted, 126 of 135 were rescued in 30 crashes, and the forecast was the same 93.3%. The forecast listed only `findOrCreate`, which [is not kept](generated-values.md#what-it-does-not-cover).

@@ -71,6 +71,9 @@ The same proof ends replays on a live primary, for a transaction that has been a
 Counting any later xid for a statement within a savepoint was too much at first: psql, DBD::Pg and Rails lost their replays in our own driver test, because another client had rolled back. It now counts only if the client
 has been answered for a write since that savepoint.
 
+That still cost the drill's `orm` mix 2 of 145 and 2 of 60 open transactions, since one in ten of its savepoints is rolled back. The doubt is about an error that was lost with the connection, and a backend sends an error before it rolls anything back.
+So there is none if the backend was [killed, or said that its server was ending](advisory-locks.md#why-unproven-ends-are-off), and had sent no error. After a silent host, or a reset from another host, any later xid still counts.
+
 A replay sends its requests without waiting for their replies, unless the first run had an error. In the simulation 60 requests catch up within 20 turns, where each needs one by itself.
 
 ## What it costs

@@ -24,6 +24,17 @@ A job queue in PL/pgSQL lost its listener in seven failovers of seven. There wer
 | A schema with its own `pg_notify` ahead of `pg_catalog` | Argued only. Every first run would change its search path and plan again. `NOTIFY`, a qualified call and a function's own path pass it by |
 | Redefine `pg_catalog.pg_notify` in SQL | [It works](../experiments/logged-notify), since the planner inlines the body, and would end 3 for that function. Not shipped: it changes a built-in function in every database, for good; a call that is not inlined is silently not logged; `NOTIFY` passes it by; and it cost a bare insert 1 to 18% |
 
+We looked once more for a way to end 3, and all of these were only argued.
+
+| Option | Verdict |
+|---|---|
+| Prove from the WAL that no commit which may have notified is unaccounted for | That is what a claim does already. In 3 there is such a commit, and the listener needs its payload, which no surviving byte has |
+| Acknowledge the writer only when every hub has its notification | The commit survives whether it was acknowledged or not |
+| Fork the new primary ahead of that commit | Later commits have been acknowledged, and the standbys have replayed it |
+| Prepare the transaction, and learn the payload before it commits | A transaction that has notified cannot be prepared, and nothing shows a pending notification |
+| Run the trigger again on the new primary, and roll back | It needs the statement's old and new rows and all that the code read. A rolled-back transaction sends nothing |
+| Commit each such transaction asynchronously, and hold its reply | The hub then usually hears before the standbys do, as in 2. It narrows the gap, but a slow hub still loses the race |
+
 ## What each change gained
 
 Eight writers on two proxies insert jobs at random times, and a trigger notifies of each. PostgreSQL 18 as 1+2, two clusters on four cores of a busy machine. Listeners that were ended, in ten crashes, one run each:
