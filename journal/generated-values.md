@@ -114,7 +114,7 @@ Those are the median and range of nine runs in turns of 3,200 blocks from `pgben
 ## The wall clock
 
 We wrote down 71 transactions as Django, Rails, SQLAlchemy, Hibernate, EF Core, Prisma, TypeORM, GORM and Laravel send them, from memory of those, and had each meet two crashes. 26 got 40001.
-Six of those had seen `statement_timestamp()`, which is Django's `Now()`, or `clock_timestamp()`. The drill's `orm` mix has such a trigger, and lost 3 of 11 blocks that had seen an id to it.
+Six of those had seen `statement_timestamp()`, which is Django's `Now()`, or `clock_timestamp()`. The drill's `orm` mix has such a trigger. It lost 3 of 11 blocks that had seen an id, all for replies that differed.
 
 Such a *stamp* is one more kind of source. The call is given whatever stores the value that was shown, so a column without a zone, or one that rounds, needs no arithmetic.
 Like a `uuidv7()` it has the transaction's time kept with it, and is refused behind an unseen one, which would now be the later.

@@ -139,4 +139,4 @@ None of 1,689 requests failed, no session ended, and the longest wait was 0.5 s.
 ## Sequelize's `findOrCreate`
 
 The recorder did not count its insert, which is within a function, as a write. So Sequelize showed 153 of 153 rescued beside a forecast of 90.4%, and the forecast was the right one.
-With it counted, 126 of 135 were rescued in 30 crashes, and the forecast was the same 93.3%. The forecast listed only `findOrCreate`, which [is not kept](generated-values.md#what-it-does-not-cover).
+With it counted, 126 of 135 were rescued in 30 crashes, and the forecast was the same 93.3%. All nine failures were of `findOrCreate`, which [is not kept](generated-values.md#what-it-does-not-cover).

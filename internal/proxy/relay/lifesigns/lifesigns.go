@@ -126,7 +126,9 @@ func (l *Signs) OwesNothing() { l.backlog, l.erred = 0, false }
 func (l *Signs) GotError() { l.erred = true }
 
 // EndedWithNoError reports whether all that it sent has come, and nothing that it owed a reply to had failed. A backend sends an error before it rolls anything back.
-func (l *Signs) EndedWithNoError() bool { return (l.end == endedByKill || l.end == endedWithServer) && !l.erred }
+func (l *Signs) EndedWithNoError() bool {
+	return (l.end == endedByKill || l.end == endedWithServer) && !l.erred
+}
 
 // EpochOver says so. The last words of a backend that had advisory locks are then awaited.
 func (l *Signs) EpochOver(hadLocks bool) { l.awaited = hadLocks }
