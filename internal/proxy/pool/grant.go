@@ -173,14 +173,18 @@ func (s *Scheduler) candidate(b *Backend, at Vacancy) *Request {
 	return nil
 }
 
-// warmRead returns the first read from head on whose statement the backend has, or else head. It passes only
-// reads that could take the same place. Each stack begins with the oldest, so nobody is passed for long.
+// warmRead returns the first read from head on whose statement the backend has, or else the first. On a replica it also passes reads that need
+// a backend to themselves, or a few of those would cut every stack short. Each stack begins with the oldest, so nobody is passed for long.
 func (s *Scheduler) warmRead(head *Request, b *Backend) (found *Request) {
 	for i, r := range head.queue.all() {
-		if i == lookAhead || r.Kind != ShortRead || !r.Shape.Quick() || !s.serves(b.Node.Name, r) || s.keptFrom(b, r) {
+		stacks := r.Kind == ShortRead && r.Shape.Quick()
+		if i == lookAhead || !stacks && b.Line.isPrimary() || !s.serves(b.Node.Name, r) || s.keptFrom(b, r) {
 			break
 		}
-		if found = head; r.Owner.Warm(b) {
+		if !stacks {
+			continue
+		}
+		if found = cmp.Or(found, r); r.Owner.Warm(b) {
 			return r
 		}
 	}

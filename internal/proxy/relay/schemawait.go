@@ -73,7 +73,7 @@ func (s *Session) noteEnd() {
 	if w.seat != placing.Alone {
 		s.noteParameters()
 	}
-	if w.plan.Read() && w.judgement.Unchecked() {
+	if w.plan.Read() && (w.judgement.Unchecked() || s.backend.users[0] != s) { // see followsSuspect
 		w.observeCostEarly(&s.backend.Backend, s.r.now)
 	}
 }
