@@ -55,7 +55,7 @@ func (s *Scheduler) move(l *Line) Decision {
 		return nil
 	}
 	to := s.toDial(l)
-	return s.closeOldest(func(b *Backend) bool {
+	d := s.closeOldest(func(b *Backend) bool {
 		idled := s.facts.Now - b.Since
 		switch {
 		case to == nil:
@@ -71,6 +71,10 @@ func (s *Scheduler) move(l *Line) Decision {
 		}
 		return !b.reserved() && (b.Node.open > to.open+1 || to.open == 0 && idled > forgottenAfter) // reads are spread over the replicas
 	})
+	if closing, is := d.(Close); is && closing.Line != l {
+		l.takingUntil, closing.Line.givingUntil = s.facts.Now+forgottenAfter, s.facts.Now+forgottenAfter
+	}
+	return d
 }
 
 // mayTake reports whether a backend of another line is worth closing for one that is short.
@@ -84,6 +88,8 @@ func (s *Scheduler) mayTake(to *Line, b *Backend, idled time.Duration) bool {
 		return kept == nil || b.FreedAt != 0 // its work has no other way, so it waits only until the backend has had a turn
 	case len(from.idle) == 1 && kept != nil && (from.passed.len()+from.displaced.len() > 0 || s.guarded(kept)):
 		return false // it idles on purpose, for work that is not hoarding
+	case (s.facts.Now < from.takingUntil || s.facts.Now < to.givingUntil) && r.StillFor(s.facts.Now) < 5*Stall:
+		return false // it would undo a move that has yet to pay for itself
 	case idled > 2*Stall && s.mayBreakIn(to) && (from.class.successor == nil || s.facts.Now-to.movedAt >= 5*Stall),
 		idled > forgottenAfter && r.StillFor(s.facts.Now) >= 5*Stall,
 		idled > forgottenAfter && !b.reserved() && left >= min(1, from.target) && s.facts.Now-r.queuedAt >= brief/2:

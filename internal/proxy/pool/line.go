@@ -85,6 +85,8 @@ type Line struct {
 	extraLogins int // allowed beyond the least
 	dialedAt    time.Duration
 	grantedAt   time.Duration
+	takingUntil time.Duration // it has lately been given another line's backend
+	givingUntil time.Duration // or has given one up
 }
 
 func (l *Line) isPrimary() bool { return l == &l.class.Primary }
