@@ -28,7 +28,7 @@
 //  4. Choice. A request gets the idle backend that it rates best, and of equals the one
 //     used last, so that few stay warm.
 //  5. Stacks. Quick requests that are waiting anyway share a backend, first those whose
-//     statement it has. Single writes that do not wait for the standbys get a window of
+//     statement it has. On a replica they pass those that cannot. Single writes that do not wait for the standbys get a window of
 //     backends, which narrows while the primary is swamped (window.go).
 //
 // # How many backends
@@ -44,6 +44,7 @@
 //     still, or that is a whole backend below its target while another is one above.
 //     One that has been forgotten for seconds goes to any queue. Replicas that are being
 //     read keep a sixteenth of the share, and up to half while the primary is swamped.
+//     For two seconds a move is undone only for a line that has no backend, or has stood still for long.
 //  9. Reserve. The successor, which will most likely be the next primary, gets the backends that the primary's
 //     work could use with a backlog (reserve.go). They come slowly from unclaimed room and from the other replicas, which keep
 //     half of their line's load. They serve reads, but more than an even part only while no other is idle.

@@ -277,3 +277,46 @@ func TestAQueueKeepsItsOrderWhoeverLeavesIt(t *testing.T) {
 		t.Errorf("it has room for %d", cap(q.items))
 	}
 }
+
+func TestAFewSlowReadsDoNotCutStacksShort(t *testing.T) {
+	g, slow := newRig(1), &Shape{}
+	slow.Unstack()
+	g.run(time.Second, func() { g.send(1, ShortRead, same) })
+	g.run(time.Second, func() {})
+	g.served = 0
+	for range 8 {
+		g.send(2, ShortRead, same)
+		j := &job{rig: g}
+		j.Request = Request{Owner: j, Line: &g.class.Replicas, Kind: Read, Shape: slow, Place: g.facts.Now}
+		g.Enqueue(&j.Request, g.facts.Now)
+	}
+	if g.run(tick, func() {}); g.served != 16 {
+		t.Errorf("the first stack has %d reads", g.served)
+	}
+	if g.run(8*4*tick, func() {}); g.served != 24 {
+		t.Errorf("%d were served in the next eight turns", g.served-16)
+	}
+}
+
+// One user's transactions are long, so that its queue often stands still. The other's come in bursts.
+func TestBackendsAreNotPassedToAndFro(t *testing.T) {
+	g := newRig(32)
+	flooded, bursty := g.class, g.NewClass(nil)
+	g.observe = func(d Decision) {
+		if d, is := d.(Grant); is {
+			g.running[d.Backend] = (g.facts.Now/(3*Stall) + 1) * 3 * Stall
+		}
+	}
+	load := func() {
+		g.class = flooded
+		if g.flood(); g.facts.Now%(time.Second/2) == 0 {
+			g.class = bursty
+			g.send(12, Transaction, same)
+		}
+	}
+	g.run(4*time.Second, load)
+	g.closed = 0
+	if g.run(10*time.Second, load); g.closed > 40 || bursty.Primary.Waiting() > 12 {
+		t.Errorf("%d were closed, and %d of the bursts wait", g.closed, bursty.Primary.Waiting())
+	}
+}

@@ -16,6 +16,7 @@ type catalogModel struct {
 	fetchesStall bool
 	fetches      int
 	looked       []effects.Changes
+	looksFrom    time.Duration // the agent answers none before
 }
 
 func (w *simulation) Catalog(_ string, have *effects.Analyzer, done func(*effects.Analyzer, control.Catalog, error)) {
@@ -37,7 +38,12 @@ func (w *simulation) CatalogNews(_ map[string]uint64, done func(control.CatalogN
 
 func (w *simulation) LookAtCatalog(look control.Look, done func(control.Looked, error)) {
 	w.looked = append(w.looked, look.At)
-	w.later(func() { done(control.Looked{Generation: 1}, nil) })
+	w.tasks = append(w.tasks, func() bool {
+		if w.now >= w.looksFrom {
+			done(control.Looked{Generation: 1}, nil)
+		}
+		return w.now >= w.looksFrom
+	})
 }
 
 func (w *simulation) Announce(_ control.SchemaChange, done func(error)) {

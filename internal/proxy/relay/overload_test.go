@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/placing"
+	"holdfast/internal/shared/effects"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -206,4 +208,35 @@ func TestAStarvedProxyRefusesInTime(t *testing.T) {
 	if waited := w.now - began; c.answer() == "" || waited < 7*time.Second || waited > 10*time.Second {
 		t.Errorf("it was answered after %v", waited)
 	}
+}
+
+func TestAWaitBehindARefreshIsNotAShapesCost(t *testing.T) {
+	w := newSimulation(t, 1, 2)
+	w.relay.cfg.StackDepth = 2
+	reader, preparer := w.newClient(), w.newClient()
+	postgres, err := effects.NewAnalyzer(bytes.Replace(testCatalog, []byte(`"UTF8":true`), []byte(`"Builtins":"count","UTF8":true`), 1))
+	w.want("an error", err, nil)
+	postgres.Analyze([]byte(readCount), effects.Lexing{Encoding: "UTF8"})
+	reader.s.class.db.StandIn(postgres) // the built-in database has no checks
+	reader.prepare(readCount)
+	for range 30 {
+		reader.call()
+	}
+	w.relay.lone = placing.Lone{} // or the primary would serve the first
+	reader.s.Receive(encode(&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}))
+	preparer.s.Receive(encode(&pgproto3.Parse{Name: "s", Query: readCount}, &pgproto3.Sync{}))
+	for i := 0; i < 100 && preparer.s.backend == nil; i++ {
+		if w.relay.Turn(); preparer.s.backend == nil {
+			w.turn(1)
+		}
+	}
+	b, shape := preparer.s.backend, preparer.s.w.shape
+	w.want("sessions in the stack", len(b.users), 2)
+	b.invalidate(b.checks.Next())
+	w.looksFrom = w.now + 4*pool.Stall
+	w.play(3 * pool.Stall)
+	w.want("sessions that wait for the refresh", len(b.users), 2)
+	w.play(2 * pool.Stall)
+	w.want("the answers", reader.answer()+preparer.answer(), "")
+	w.want("the shape is quick", shape.Quick(), true)
 }
