@@ -79,6 +79,7 @@ type Backend struct {
 	reported        reported.Server
 	snapshotDefault bool
 	statements      prepared.Set
+	lastSchemas     uint32 // where the search path of its last user led, as in eager.Settings
 	lastUser        *Session
 	sequences       currval.Backend[*Session]
 	reuse           reuse.Backend

@@ -78,7 +78,9 @@ func (b *Backend) offerTo(s *Session) reuse.Offer {
 // Rate says how well a backend would serve the session.
 func (a *asker) Rate(pb *pool.Backend) int {
 	s, b := (*Session)(a), backendOf(pb)
-	return b.reuse.Rate(s.needing(), b.offerTo(s), a, pb)
+	offer := b.offerTo(s)
+	offer.SameSchemas = b.lastSchemas == s.eager.Schemas
+	return b.reuse.Rate(s.needing(), offer, a, pb)
 }
 
 // Spoils reports whether the session would take a backend from its owner, or from those who need it as it is.

@@ -50,6 +50,7 @@ func (s *Session) ask(req pool.Request) {
 	req.Owner, req.Shape = (*asker)(s), w.shape
 	first := s.goesFirst() || s.hub != nil && r.sched.AtQuota(s.class.Class) // a hub's listener may have the last backend, and be waiting
 	placing.Standing{First: w.first, Recovered: w.history.Recovered(), GoesFirst: first, Picky: s.needing().Picky(), Displaced: w.respite.Take()}.Rank(&req)
+	s.eagerSettings() // by which it is matched with a backend
 	s.park(flow.ForBackend)
 	w.request, w.alias = req, ""
 	if name, binds := placing.BoundName(w.unread()); binds && !w.Script.Active() {
@@ -66,7 +67,13 @@ func (s *Session) ask(req pool.Request) {
 type asker Session
 
 func (a *asker) Warm(pb *pool.Backend) bool {
-	return a.w.alias == "" || backendOf(pb).statements.Has(a.w.alias)
+	has, named := a.Has(pb)
+	return has || !named && backendOf(pb).lastSchemas == a.eager.Schemas
+}
+
+func (a *asker) Has(pb *pool.Backend) (has, named bool) {
+	named = a.w.alias != ""
+	return named && backendOf(pb).statements.Has(a.w.alias), named
 }
 
 func (a *asker) IsTable(name string) bool { return a.class.db.Analyzer().IsRelation(name) }
@@ -142,7 +149,7 @@ func (r *Relay) grant(s *Session, b *Backend) {
 // attach seats the session on a backend, and lets it send. It may have left again by the time that this returns.
 func (r *Relay) attach(s *Session, b *Backend, at placing.Seat) {
 	w := s.w
-	b.users, b.lastUser = append(b.users, s), s
+	b.users, b.lastUser, b.lastSchemas = append(b.users, s), s, s.eager.Schemas
 	s.backend, w.replica, w.seat = b, b.replica, at
 	w.turn.Served(&w.clock)
 	r.counters.Waited += r.now - w.since

@@ -50,6 +50,8 @@ func (r *Request) Picky() bool { return r.Needs.Picky() || r.SeeksFresh() }
 type Offer struct {
 	Last    bool // the session has used it last
 	Replica bool
+	// SameSchemas says that the search path of its last user led where the session's does.
+	SameSchemas bool
 }
 
 // Fit says whether the backend suits a session, as far as the needs of its transaction are known.

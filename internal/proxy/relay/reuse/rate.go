@@ -1,6 +1,7 @@
 package reuse
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 
 // Asker is what only the rating of a backend needs to know of a session.
 type Asker interface {
-	// Warm reports whether the backend is likely to have the request's statement.
-	Warm(b *pool.Backend) bool
+	// Has reports whether the backend is likely to have the request's statement, and whether the request begins by binding a named one.
+	Has(b *pool.Backend) (has, named bool)
 	// Insists reports whether a backend has been closed to make room for the request.
 	Insists() bool
 	// Migrating reports whether the session's last transaction changed the schema.
@@ -19,7 +20,19 @@ type Asker interface {
 	HasLazySettings() bool
 }
 
-// Rate prefers the backend that the session used last, which needs no change at all, and then one that has its statement.
+// How well a backend suits. One that has lately served the same schemas has their tables in its caches, their plans and their search path.
+// If none is idle, the one that has idled longest is taken, so that tenants do not drive each other out of one while others are unused.
+const (
+	unsuited         = 1 + iota
+	ofAnother        // and up to mostAge more
+	ofAnotherButWarm = iota + mostAge + 1
+	ofTenant
+	ofTenantAndWarm
+
+	mostAge = 12 // doublings of a millisecond
+)
+
+// Rate prefers the backend that the session used last, which needs no change at all, then one of its tenant's, and then one that has its statement.
 func (b *Backend) Rate(r *Request, o Offer, a Asker, pooled *pool.Backend) int {
 	switch taken := b.Private() && !o.Last || b.temp.showsTo(r); {
 	case r.Picky() && b.Fit(r, o) == Replace, taken && a.Insists():
@@ -36,15 +49,21 @@ func (b *Backend) Rate(r *Request, o Offer, a Asker, pooled *pool.Backend) int {
 
 func (b *Backend) rateWarmth(r *Request, o Offer, a Asker, pooled *pool.Backend) int {
 	own := r.Settings.Len() > 0 || a.Migrating()
+	has, named := a.Has(pooled)
+	another := !o.SameSchemas && (!o.Last || !a.Migrating()) // a migration would soil each tenant's in turn
 	switch rating := b.spares(r, a); {
 	case !b.compiled.suits(r, nil), !b.compiled.speaks(r):
-		return 1
+		return unsuited
 	case rating > 0:
-		return 2 + rating
-	case !o.Last && (!a.Warm(pooled) || !b.plans.suit(r)):
-		return 1
+		return ofTenantAndWarm + rating
+	case another && has:
+		return ofAnotherButWarm
+	case another:
+		return ofAnother + min(mostAge, bits.Len64(uint64((r.Now-pooled.Since)/time.Millisecond)))
+	case !o.Last && (named && !has || !b.plans.suit(r)):
+		return ofTenant
 	case own && (!o.Last || r.sparing(a)):
-		return 2
+		return ofTenantAndWarm
 	}
 	return pool.Best
 }
