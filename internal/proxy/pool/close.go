@@ -72,7 +72,7 @@ func (s *Scheduler) move(l *Line) Decision {
 		return !b.reserved() && (b.Node.open > to.open+1 || to.open == 0 && idled > forgottenAfter) // reads are spread over the replicas
 	})
 	if closing, is := d.(Close); is && closing.Line != l {
-		l.takingUntil, closing.Line.givingUntil = s.facts.Now+forgottenAfter, s.facts.Now+forgottenAfter
+		l.takingUntil = s.facts.Now + forgottenAfter
 	}
 	return d
 }
@@ -88,9 +88,7 @@ func (s *Scheduler) mayTake(to *Line, b *Backend, idled time.Duration) bool {
 		return kept == nil || b.FreedAt != 0 // its work has no other way, so it waits only until the backend has had a turn
 	case len(from.idle) == 1 && kept != nil && (from.passed.len()+from.displaced.len() > 0 || s.guarded(kept)):
 		return false // it idles on purpose, for work that is not hoarding
-	case (s.facts.Now < from.takingUntil || s.facts.Now < to.givingUntil) && r.StillFor(s.facts.Now) < 5*Stall:
-		return false // it would undo a move that has yet to pay for itself
-	case idled > 2*Stall && s.mayBreakIn(to) && (from.class.successor == nil || s.facts.Now-to.movedAt >= 5*Stall),
+	case idled > 2*Stall && s.mayBreakIn(to) && (from.class.successor == nil && s.facts.Now >= from.takingUntil || s.facts.Now-to.movedAt >= 5*Stall),
 		idled > forgottenAfter && r.StillFor(s.facts.Now) >= 5*Stall,
 		idled > forgottenAfter && !b.reserved() && left >= min(1, from.target) && s.facts.Now-r.queuedAt >= brief/2:
 		return true // its line is not using it, and the other stands still or has more than a burst

@@ -44,7 +44,7 @@
 //     still, or that is a whole backend below its target while another is one above.
 //     One that has been forgotten for seconds goes to any queue. Replicas that are being
 //     read keep a sixteenth of the share, and up to half while the primary is swamped.
-//     For two seconds a move is undone only for a line that has no backend, or has stood still for long.
+//     A line that has just been given one yields none to a brief standstill.
 //  9. Reserve. The successor, which will most likely be the next primary, gets the backends that the primary's
 //     work could use with a backlog (reserve.go). They come slowly from unclaimed room and from the other replicas, which keep
 //     half of their line's load. They serve reads, but more than an even part only while no other is idle.

@@ -85,8 +85,7 @@ type Line struct {
 	extraLogins int // allowed beyond the least
 	dialedAt    time.Duration
 	grantedAt   time.Duration
-	takingUntil time.Duration // it has lately been given another line's backend
-	givingUntil time.Duration // or has given one up
+	takingUntil time.Duration // it has lately been given another line's backend, and would soon take back any that it gave up
 }
 
 func (l *Line) isPrimary() bool { return l == &l.class.Primary }

@@ -304,7 +304,7 @@ func TestBackendsAreNotPassedToAndFro(t *testing.T) {
 	flooded, bursty := g.class, g.NewClass(nil)
 	g.observe = func(d Decision) {
 		if d, is := d.(Grant); is {
-			g.running[d.Backend] = (g.facts.Now/(3*Stall) + 1) * 3 * Stall
+			g.running[d.Backend] = g.facts.Now.Truncate(3*Stall) + 3*Stall
 		}
 	}
 	load := func() {
