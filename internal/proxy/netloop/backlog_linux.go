@@ -20,6 +20,7 @@ type backlog struct {
 	taken  int
 	polled time.Duration // when that poll ended
 	due    time.Duration // when all must be taken
+	lasted time.Duration // until when a turn last left some
 }
 
 func (b *backlog) empty() bool { return b.taken == len(b.events) }
@@ -35,8 +36,29 @@ func (b *backlog) take(now time.Duration) []unix.EpollEvent {
 	if now < b.due {
 		rest = rest[:min(len(rest), clientsPerTurn)]
 	}
-	b.taken += len(rest)
+	if b.taken += len(rest); !b.empty() {
+		b.lasted = now
+	}
 	return rest
 }
 
 func (e *epoll) hurry() { e.backlog.due = 0 }
+
+// crowded reports whether clients have had to wait lately.
+func (b *backlog) crowded() bool { return b.lasted != 0 && b.polled-b.lasted < longestPutOff }
+
+// favour follows output to a client in a crowd. If others wait for that one, its answer is read as soon as a server's would be.
+// Otherwise each statement of a block would queue behind all the new requests, with its backend and its locks held.
+func (k *epollLink) favour() {
+	h, may := k.conn.handler.(Holder)
+	if k.favoured = may && h.KeepsOthersWaiting(); !k.favoured {
+		return
+	}
+	op := unix.EPOLL_CTL_MOD
+	if !k.amongServers {
+		op = unix.EPOLL_CTL_ADD
+	}
+	if k.controlIn(k.epoll.serversFD, op, unix.EPOLLIN|unix.EPOLLONESHOT) == nil { // or else it waits its turn
+		k.amongServers = true
+	}
+}

@@ -83,3 +83,30 @@ func TestACancelDoesNotOvertakeInputThatIsPutOff(t *testing.T) {
 		t.Errorf("it ran after %d clients of %d", heard, crowdSize)
 	}
 }
+
+type holder struct {
+	*recorder
+	holds bool
+}
+
+func (h *holder) KeepsOthersWaiting() bool { return h.holds }
+
+func TestAClientThatKeepsOthersWaitingIsReadAheadOfThem(t *testing.T) {
+	c := newCrowd(t)
+	var heardAt []int
+	h := &holder{recorder: &recorder{onReceive: func([]byte) { heardAt = append(heardAt, c.heard) }}}
+	conn, far := c.join(false, h.recorder)
+	conn.handler = h
+	c.turn(clientsPerTurn)
+	for turn, holds := range []bool{true, true, false} {
+		h.holds = holds
+		conn.Write([]byte{1})
+		c.loop.flush()
+		c.send(conn, far)
+		c.turn((turn + 2) * clientsPerTurn)
+	}
+	c.turn(crowdSize)
+	if got, want := fmt.Sprint(heardAt), fmt.Sprint([]int{clientsPerTurn, 2 * clientsPerTurn, crowdSize}); got != want {
+		t.Errorf("it was read after %s clients, want %s", got, want)
+	}
+}

@@ -21,6 +21,12 @@ type Handler = interface {
 	Closed()
 }
 
+// Holder is a Handler whose peer can have something that others need.
+type Holder interface {
+	// KeepsOthersWaiting reports whether it has, until it sends more.
+	KeepsOthersWaiting() bool
+}
+
 type state uint8
 
 const (
@@ -231,10 +237,10 @@ func (c *Conn) notify() {
 	}
 }
 
-// flush makes this turn's one send, and moves a close along.
-func (c *Conn) flush() {
+// prepare gathers the turn's output, and reports whether it is to be sent. Doing it again changes nothing.
+func (c *Conn) prepare() bool {
 	if c.state == released {
-		return
+		return false
 	}
 	if c.out == nil {
 		c.takeLent()
@@ -242,7 +248,15 @@ func (c *Conn) flush() {
 	if c.tls != nil {
 		c.tls.seal(c.writeClosed && len(c.lent) == 0)
 	}
-	if c.out != nil && !c.blocked {
+	return c.out != nil && !c.blocked
+}
+
+// flush makes this turn's one send, and moves a close along.
+func (c *Conn) flush() {
+	if c.state == released {
+		return
+	}
+	if c.prepare() {
 		c.send()
 	}
 	if c.out == nil && len(c.lent) > 0 {

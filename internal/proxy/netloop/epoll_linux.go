@@ -25,7 +25,7 @@ const (
 type epoll struct {
 	loop                *Loop
 	fd, wakeFD, timerFD int
-	serversFD           int // a second set, of the dialled sockets alone, which is polled while there is a backlog
+	serversFD           int // a second set, of the dialled and the favoured sockets, which is polled while there is a backlog
 
 	listeners  map[int]*epollListener // by descriptor
 	links      []*epollLink           // by descriptor
@@ -34,6 +34,7 @@ type epoll struct {
 	events     []unix.EpollEvent
 	backlog    backlog
 	input      []byte
+	senders    senders
 
 	started time.Time
 	alarm   time.Duration // when timerFD fires, since started; zero if it has
@@ -66,6 +67,7 @@ func newNativeDriver(l *Loop) (driver, error) {
 }
 
 func (e *epoll) close() {
+	e.senders.dismiss()
 	for _, fd := range []int{e.fd, e.serversFD, e.wakeFD, e.timerFD} {
 		_ = unix.Close(fd)
 	}
@@ -148,10 +150,13 @@ func (e *epoll) wait(d time.Duration) error {
 		e.backlog.begin(now)
 	}
 	for _, event := range e.events[:n] {
-		if k := e.linkOf(event); k != nil && k.dialled {
+		if k := e.linkOf(event); k != nil && (k.dialled || k.favoured) {
+			k.favoured = false
 			k.ready(event.Events)
 		} else if k != nil {
-			e.backlog.events = append(e.backlog.events, event)
+			if set == e.fd {
+				e.backlog.events = append(e.backlog.events, event)
+			}
 		} else if fd := int(event.Fd); fd == e.timerFD {
 			e.alarm = 0
 		} else if k := e.listeners[fd]; k != nil {
@@ -224,8 +229,10 @@ type epollLink struct {
 	watching   uint32 // zero when not registered
 
 	dialled, paused, blocked, ended, failed bool
+	favoured, amongServers                  bool // see favour
 
-	probes uint8 // as of the last sweep
+	probes uint8    // as of the last sweep
+	ahead  *sending // of this turn's output, if that has been made already
 }
 
 func (k *epollLink) ready(events uint32) {
@@ -268,7 +275,12 @@ func (k *epollLink) receive() {
 }
 
 func (k *epollLink) send(p []byte) (int, error) {
-	n, errno := transfer(unix.SYS_SENDTO, k.fd, p, unix.MSG_NOSIGNAL)
+	made := k.ahead
+	if k.ahead = nil; made == nil {
+		made = &sending{fd: k.fd, p: p}
+		made.run()
+	}
+	n, errno := made.n, made.errno
 	if errno == unix.EAGAIN || errno == unix.EINTR {
 		n = 0
 	} else if errno != 0 {
@@ -278,6 +290,9 @@ func (k *epollLink) send(p []byte) (int, error) {
 	}
 	if k.blocked = n < len(p); k.blocked || k.watching&unix.EPOLLOUT != 0 {
 		k.update()
+	}
+	if !k.dialled && k.epoll.backlog.crowded() {
+		k.favour()
 	}
 	return n, nil
 }
@@ -332,15 +347,16 @@ func (k *epollLink) update() {
 }
 
 func (k *epollLink) control(op int) error {
-	event := unix.EpollEvent{Events: k.watching, Fd: int32(k.fd), Pad: k.generation}
-	sets := []int{k.epoll.fd, k.epoll.serversFD}
-	if !k.dialled {
-		sets = sets[:1]
+	if err := k.controlIn(k.epoll.fd, op, k.watching); err != nil || !k.dialled {
+		return err
 	}
-	for _, set := range sets {
-		if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(set), uintptr(op), uintptr(k.fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
-			return errno
-		}
+	return k.controlIn(k.epoll.serversFD, op, k.watching)
+}
+
+func (k *epollLink) controlIn(set, op int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(k.fd), Pad: k.generation}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(set), uintptr(op), uintptr(k.fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+		return errno
 	}
 	return nil
 }
@@ -368,7 +384,9 @@ func (k *epollLink) closeWrite() {
 func (k *epollLink) close(reset bool) {
 	// Closing alone would leave it registered while a forked child holds a copy.
 	k.ended, k.blocked = true, false
-	k.update()
+	if k.update(); k.amongServers {
+		_ = k.controlIn(k.epoll.serversFD, unix.EPOLL_CTL_DEL, 0)
+	}
 	if reset || k.failed {
 		_ = unix.SetsockoptLinger(k.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	}

@@ -37,6 +37,8 @@ type driver interface {
 	// wait sleeps at most d, then calls received, ended and writable on the
 	// connections that are ready. It may return early.
 	wait(d time.Duration) error
+	// sendAhead may make the sends that the flush of these connections is about to. Their links then report how those went.
+	sendAhead(conns []*Conn)
 	// hurry has the next wait put no input off.
 	hurry()
 	// wake ends the current or next wait. Any goroutine may call it before close.
@@ -222,6 +224,7 @@ func (l *Loop) flush() {
 		l.checkpoint()
 		defer l.arena.EndTurn()
 	}
+	l.driver.sendAhead(l.dirty)
 	for _, c := range l.dirty {
 		c.flush()
 		c.dirty = false

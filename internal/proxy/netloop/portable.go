@@ -43,6 +43,8 @@ func (d *portable) wake() { wait.Nudge(d.woken) }
 
 func (*portable) hurry() {}
 
+func (*portable) sendAhead([]*Conn) {}
+
 func (d *portable) close() { d.timer.Stop() }
 
 func (d *portable) attach(c *Conn, s *socket) (link, error) {

@@ -155,6 +155,9 @@ func (s *Session) Receive(p []byte) {
 	}
 }
 
+// KeepsOthersWaiting reports whether the client has a backend in the middle of a transaction.
+func (s *Session) KeepsOthersWaiting() bool { return s.backend != nil && s.w != nil && s.w.started }
+
 // Drained says that the client has taken its output.
 func (s *Session) Drained() {
 	if s.w == nil {
