@@ -21,8 +21,9 @@ import (
 // keptClient is one whose session can be checkpointed, and then taken over within the same relay.
 type keptClient struct {
 	simpleClient
-	memory []byte
-	slot   *checkpoint.Slot
+	touched bool
+	memory  []byte
+	slot    *checkpoint.Slot
 
 	cluster   string // in the last note of its login
 	onArrival func() // sees a session that has been taken over, before it goes on
@@ -34,7 +35,7 @@ type keptLink struct {
 	c *keptClient
 }
 
-func (l keptLink) Touch() {}
+func (l keptLink) Touch() { l.c.touched = true }
 
 func (l keptLink) Keep() *checkpoint.Slot {
 	l.c.slot = l.c.w.relay.keeping.arena.NewSlot()

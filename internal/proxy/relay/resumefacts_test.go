@@ -97,6 +97,25 @@ func TestTheWaitForAPrimaryRunsOnAcrossWorkers(t *testing.T) {
 	}
 }
 
+func TestOneCheckpointCarriesAWaitInAQueueToTheNextWorker(t *testing.T) {
+	w := newSimulation(t, 1, 1)
+	c, hold, checkpoints := w.newClient().keep(), w.relay.cfg.Hold, 0
+	blockQueue(w)
+	sent := w.now
+	for c.s.Receive(simpleQuery(insertRow)); w.now-sent < hold*4/10; w.wait(sweepEvery) {
+		if c.touched {
+			c.checkpoint()
+			c.touched, checkpoints = false, checkpoints+1
+		}
+	}
+	w.want("checkpoints, with that of its input", checkpoints, 2)
+	c.inherit()
+	w.wait(hold / 2)
+	w.want("before the limit", len(c.link.out), 0)
+	w.wait(hold / 10)
+	w.want("at the limit", c.answer(), failure.NoBackend.Code)
+}
+
 func TestTheTimeBeforeAnOutageCountsAcrossWorkers(t *testing.T) {
 	for _, request := range bothProtocols {
 		w := newSimulation(t, 1, 2)

@@ -61,6 +61,9 @@ func (q Request) outage() time.Duration {
 	return a.behind + a.since
 }
 
+// AfterOutage reports whether there is any such time.
+func (q Request) AfterOutage() bool { return q.outage() > 0 }
+
 // LengthenOutage adds time that turns out to have been part of the outage.
 func (c *Clock) LengthenOutage(by time.Duration) { c.arrivals.since += by }
 

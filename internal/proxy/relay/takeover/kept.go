@@ -51,6 +51,8 @@ type Kept[C, B comparable] struct {
 	login    uint32
 	// idleSince is when an earlier worker last answered it. It is zero once the client has sent more.
 	idleSince time.Duration
+	// queuedSince names the wait that the last checkpoint has the times of: see onlyQueuedSince.
+	queuedSince time.Duration
 	// tooLarge says that its statements are, so that its values are not saved.
 	tooLarge bool
 

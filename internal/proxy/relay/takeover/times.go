@@ -83,12 +83,20 @@ func (w *Wait) waitedByNow() time.Duration {
 	return max(w.Waited(), w.Adopted+w.Now-start)
 }
 
+// onlyQueuedSince is zero unless the request is in a queue, with no outage behind it. For as long as that lasts, each checkpoint would give the same times.
+func (w *Wait) onlyQueuedSince() time.Duration {
+	if !w.Queued || !w.serving() || w.AfterOutage() {
+		return 0
+	}
+	return w.Since
+}
+
 // FollowWait is part of the sweep. A checkpoint of a request that waits is so recent that all the time since is the proxy's absence.
 func (k *Kept[C, B]) FollowWait(w Wait, elapsed time.Duration) {
 	if k.heir != nil {
 		k.heir.countOutage(&w)
 	}
-	if step := w.Step(); w.Now/step != (w.Now-elapsed)/step && w.waitedByNow() >= step {
+	if step := w.Step(); w.Now/step != (w.Now-elapsed)/step && w.waitedByNow() >= step && (k.queuedSince == 0 || k.queuedSince != w.onlyQueuedSince()) {
 		k.Touch()
 	}
 }
@@ -111,6 +119,9 @@ func (k *Kept[C, B]) NoteTimes(t *Times, w *Wait, block bool, blockAt time.Durat
 func (k *Kept[C, B]) noteWaits(t *Times, w *Wait) {
 	lasts := w.Clock.Began() != 0 && (k.heir.Waits() || w.Gated && !w.serving() || w.Queued && k.heir.adopted(w.Clock).request != 0)
 	waited := w.waitedByNow()
+	if k.queuedSince = 0; waited >= w.Step() {
+		k.queuedSince = w.onlyQueuedSince()
+	}
 	if t.Backlog = w.Backlog(w.Clocks, waited); lasts || waited >= w.Step() {
 		t.WaitingSince = w.Clocks.Clock().Add(-waited)
 	}
