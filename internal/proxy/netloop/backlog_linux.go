@@ -50,6 +50,9 @@ func (b *backlog) crowded() bool { return b.lasted != 0 && b.polled-b.lasted < l
 // favour follows output to a client in a crowd. If others wait for that one, its answer is read as soon as a server's would be.
 // Otherwise each statement of a block would queue behind all the new requests, with its backend and its locks held.
 func (k *epollLink) favour() {
+	if k.dialled || !k.epoll.backlog.crowded() {
+		return
+	}
 	h, may := k.conn.handler.(Holder)
 	if k.favoured = may && h.KeepsOthersWaiting(); !k.favoured {
 		return

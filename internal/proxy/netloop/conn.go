@@ -51,6 +51,7 @@ type Conn struct {
 	state       state
 	paused      bool
 	dirty       bool // listed in loop.dirty
+	aside       bool // another thread may be sending out; see settle
 	blocked     bool // the link will call writable
 	backedUp    bool
 	writeClosed bool // no more output is accepted
@@ -67,6 +68,7 @@ type Conn struct {
 
 // Write copies p, to be sent at the end of the turn.
 func (c *Conn) Write(p []byte) {
+	c.settle()
 	if c.writeClosed || len(p) == 0 {
 		return
 	}
@@ -81,6 +83,7 @@ func (c *Conn) Write(p []byte) {
 
 // Lend is Write for many bytes that will never change. It takes neither memory nor time.
 func (c *Conn) Lend(p []byte) {
+	c.settle()
 	if !c.writeClosed && len(p) > 0 {
 		c.lent, c.lentSize, c.backedUp = append(c.lent, p), c.lentSize+len(p), true
 		c.touch()
@@ -108,6 +111,7 @@ func (c *Conn) takeLent() {
 
 // Buffered returns the number of bytes that the socket has yet to take.
 func (c *Conn) Buffered() int {
+	c.settle()
 	n := c.lentSize
 	if c.out != nil {
 		n += c.out.Len()
@@ -138,6 +142,7 @@ func (c *Conn) setPaused(paused bool) {
 
 // CloseWrite sends end-of-file after the buffered output. Input goes on.
 func (c *Conn) CloseWrite() {
+	c.settle()
 	c.writeClosed = true
 	c.touch()
 }
@@ -146,6 +151,7 @@ func (c *Conn) CloseWrite() {
 // Closed follows when that is over. From its own Receive and with no output, it
 // is taken to answer a goodbye, and does not wait for the peer to close too.
 func (c *Conn) Close() {
+	c.settle()
 	if c.state != open {
 		return
 	}
@@ -163,6 +169,7 @@ func (c *Conn) HungUp() bool { return c.hungUp && !c.foundReset }
 
 // received is called by the driver with bytes from the socket.
 func (c *Conn) received(p []byte) {
+	c.settle()
 	if c.state != open || c.inputVoid {
 		return
 	}
@@ -185,6 +192,7 @@ func (c *Conn) received(p []byte) {
 
 // ended is called by the driver when no more input can come, and again for as long as the handler is Unfinished.
 func (c *Conn) ended() {
+	c.settle()
 	if c.owedInput || c.paused {
 		c.received(nil) // records that crypto/tls read during the handshake
 	}
@@ -249,6 +257,19 @@ func (c *Conn) prepare() bool {
 		c.tls.seal(c.writeClosed && len(c.lent) == 0)
 	}
 	return c.out != nil && !c.blocked
+}
+
+// hasPlainOutput reports whether all that flush would do is a small send.
+func (c *Conn) hasPlainOutput() bool {
+	return c.state == open && !c.writeClosed && !c.readEnded && !c.backedUp && len(c.lent) == 0 && c.prepare()
+}
+
+// settle ends a send that was made aside. It comes ahead of all that reads or changes the connection's output or state.
+func (c *Conn) settle() {
+	if c.aside {
+		c.aside = false
+		c.send()
+	}
 }
 
 // flush makes this turn's one send, and moves a close along.
@@ -321,6 +342,7 @@ func (c *Conn) releaseAfter(d time.Duration) {
 }
 
 func (c *Conn) release(reset bool) {
+	c.settle()
 	if c.state == released {
 		return
 	}

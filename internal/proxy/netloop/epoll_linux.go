@@ -34,7 +34,7 @@ type epoll struct {
 	events     []unix.EpollEvent
 	backlog    backlog
 	input      []byte
-	senders    senders
+	courier    chan []parcel // nil until it is first needed
 
 	started time.Time
 	alarm   time.Duration // when timerFD fires, since started; zero if it has
@@ -67,7 +67,9 @@ func newNativeDriver(l *Loop) (driver, error) {
 }
 
 func (e *epoll) close() {
-	e.senders.dismiss()
+	if e.courier != nil {
+		close(e.courier)
+	}
 	for _, fd := range []int{e.fd, e.serversFD, e.wakeFD, e.timerFD} {
 		_ = unix.Close(fd)
 	}
@@ -231,12 +233,13 @@ type epollLink struct {
 	dialled, paused, blocked, ended, failed bool
 	favoured, amongServers                  bool // see favour
 
-	probes uint8    // as of the last sweep
-	ahead  *sending // of this turn's output, if that has been made already
+	probes uint8   // as of the last sweep
+	parcel *parcel // has the output of the last turn, if that was sent aside
 }
 
 func (k *epollLink) ready(events uint32) {
 	const broken = unix.EPOLLHUP | unix.EPOLLERR
+	k.conn.settle()
 	if k.blocked && events&(unix.EPOLLOUT|broken) != 0 {
 		k.blocked = false
 		k.conn.writable()
@@ -275,12 +278,15 @@ func (k *epollLink) receive() {
 }
 
 func (k *epollLink) send(p []byte) (int, error) {
-	made := k.ahead
-	if k.ahead = nil; made == nil {
-		made = &sending{fd: k.fd, p: p}
-		made.run()
+	var n int
+	var errno unix.Errno
+	if aside := k.parcel; aside != nil {
+		k.parcel = nil
+		n, errno = aside.result()
+	} else {
+		n, errno = transfer(unix.SYS_SENDTO, k.fd, p, unix.MSG_NOSIGNAL)
+		k.favour()
 	}
-	n, errno := made.n, made.errno
 	if errno == unix.EAGAIN || errno == unix.EINTR {
 		n = 0
 	} else if errno != 0 {
@@ -290,9 +296,6 @@ func (k *epollLink) send(p []byte) (int, error) {
 	}
 	if k.blocked = n < len(p); k.blocked || k.watching&unix.EPOLLOUT != 0 {
 		k.update()
-	}
-	if !k.dialled && k.epoll.backlog.crowded() {
-		k.favour()
 	}
 	return n, nil
 }

@@ -83,6 +83,7 @@ func (l *Loop) KeeperReplaced() {
 // Keep gives the connection a new slot, or returns nil if it is bound to this process.
 // Its handler must be a Checkpointer.
 func (c *Conn) Keep() *checkpoint.Slot {
+	c.settle()
 	link, able := c.link.(keepable)
 	if !able || c.loop.arena == nil || c.state != open || c.handler == nil || c.Bound() {
 		return nil
@@ -225,6 +226,7 @@ type Passage struct {
 // Pass gives a kept connection to the process that now serves, as if this one had died. The handler
 // gets no more calls. On failure nothing has changed.
 func (c *Conn) Pass() (p Passage, passed bool) {
+	c.settle()
 	k := c.kept
 	if k == nil || c.state != open || c.writeClosed {
 		return p, false

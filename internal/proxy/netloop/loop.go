@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -37,8 +38,8 @@ type driver interface {
 	// wait sleeps at most d, then calls received, ended and writable on the
 	// connections that are ready. It may return early.
 	wait(d time.Duration) error
-	// sendAhead may make the sends that the flush of these connections is about to. Their links then report how those went.
-	sendAhead(conns []*Conn)
+	// sendAside may begin the sends of some of the connections, which it appends to taken. The next send on each of their links tells how that went.
+	sendAside(conns, taken []*Conn) []*Conn
 	// hurry has the next wait put no input off.
 	hurry()
 	// wake ends the current or next wait. Any goroutine may call it before close.
@@ -64,6 +65,7 @@ type Loop struct {
 	driver driver
 	conns  map[*Conn]struct{}
 	dirty  []*Conn // have output to try, or a close to finish
+	aside  []*Conn // had their last output sent by another thread
 	owed   []*Conn // are owed a call to their handler
 
 	listeners  map[*listener]func() // each with the driver's way to stop
@@ -183,7 +185,7 @@ func (l *Loop) Adopt(nc net.Conn, h Handler) (*Conn, error) {
 
 func (l *Loop) wait(sleep time.Duration) error {
 	l.mu.Lock()
-	if len(l.posted) > 0 || len(l.owed) > 0 {
+	if len(l.posted) > 0 || len(l.owed) > 0 || len(l.aside) > 0 {
 		sleep = 0
 	}
 	l.sleeping = sleep > 0
@@ -220,13 +222,23 @@ func (l *Loop) notify() {
 
 // flush writes every checkpoint before any socket, so that whatever leaves the process is known to its successor.
 func (l *Loop) flush() {
+	for _, c := range slices.Backward(l.aside) { // the courier begins at the other end
+		c.settle()
+	}
+	clear(l.aside)
+	l.aside = l.aside[:0]
 	if l.arena != nil {
 		l.checkpoint()
 		defer l.arena.EndTurn()
 	}
-	l.driver.sendAhead(l.dirty)
+	l.aside = l.driver.sendAside(l.dirty, l.aside)
+	for _, c := range l.aside {
+		c.aside = true
+	}
 	for _, c := range l.dirty {
-		c.flush()
+		if !c.aside {
+			c.flush()
+		}
 		c.dirty = false
 	}
 	clear(l.dirty)

@@ -43,7 +43,7 @@ func (d *portable) wake() { wait.Nudge(d.woken) }
 
 func (*portable) hurry() {}
 
-func (*portable) sendAhead([]*Conn) {}
+func (*portable) sendAside(_, taken []*Conn) []*Conn { return taken }
 
 func (d *portable) close() { d.timer.Stop() }
 

@@ -12,14 +12,15 @@ import (
 )
 
 // One peer has gone, and another's output is more than its socket takes at once.
-func TestEachPeerGetsItsOwnOutputOnceWhenOtherThreadsSend(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(otherThreads + mostHelpers))
+func TestEachPeerGetsItsOwnOutputOnceWhenAnotherThreadSends(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(leastProcessors))
 	for _, secure := range []bool{false, true} {
 		l, err := New()
 		must(t, err)
 		t.Cleanup(l.stop)
+		l.busy = busyMeter{since: time.Hour, part: 1}
 		c := &crowd{rig: &rig{TB: t, loop: l, secure: secure}, epoll: l.driver.(*epoll)}
-		const peers, turns, gone, large = 6 * sendsPerHelper, 40, 0, 1
+		const peers, turns, gone, large = 8 * leastParcels, 40, 0, 1
 		piece := func(peer, turn int) []byte {
 			if peer == large && turn == 0 {
 				return bytes.Repeat([]byte("large"), 2<<20)
@@ -42,7 +43,9 @@ func TestEachPeerGetsItsOwnOutputOnceWhenOtherThreadsSend(t *testing.T) {
 			for peer, conn := range conns {
 				conn.Write(piece(peer, turn))
 			}
-			l.flush()
+			if l.flush(); turn%2 == 0 {
+				l.flush()
+			}
 		}
 		for _, conn := range conns {
 			conn.CloseWrite()
@@ -51,8 +54,8 @@ func TestEachPeerGetsItsOwnOutputOnceWhenOtherThreadsSend(t *testing.T) {
 			must(t, l.wait(time.Millisecond))
 		}
 		must(t, readers.Wait())
-		if c.epoll.senders.batches == nil {
-			t.Error("no helper was called")
+		if c.epoll.courier == nil {
+			t.Error("the courier was not called")
 		}
 	}
 }
@@ -67,22 +70,4 @@ func expectPieces(t *testing.T, far net.Conn, peer, turns int, piece func(peer, 
 		t.Errorf("peer %d got %d bytes that are not its %d", peer, len(got), len(want))
 	}
 	return err
-}
-
-func TestHelpersAreCalledOnlyWhileTheyGain(t *testing.T) {
-	const alone = 10 * time.Microsecond
-	var p pace
-	for _, helped := range []time.Duration{alone / 2, 2 * alone, alone / 2} {
-		called := 0
-		for i := range 2000 {
-			if !p.wantsHelp() {
-				p.note(false, alone)
-			} else if p.note(true, helped); i >= 1000 {
-				called++
-			}
-		}
-		if helped < alone && called < 900 || helped > alone && called > 100 {
-			t.Errorf("at %v a send, they were called for %d batches of 1,000", helped, called)
-		}
-	}
 }
