@@ -42,7 +42,7 @@ func (r *Relay) followCommits() {
 }
 
 func (b *Backend) mayBeFollowed() bool {
-	if len(b.users) != 1 {
+	if b.replica || b.queue.Len() == 0 || len(b.users) != 1 {
 		return false
 	}
 	s := b.users[0]

@@ -216,7 +216,7 @@ func (s *Session) pump() {
 	s.kept.SetRunning(true)
 	s.guarded(s.runSteps)
 	s.kept.SetRunning(w.wait == flow.ForParser)
-	s.kept.Moved(w.replica && (w.wait == flow.ForReplies || w.wait == flow.ForSafe))
+	s.kept.Moved(w.replica && (w.wait == flow.ForReplies || w.wait == flow.ForSafe || w.wait == flow.ForTask))
 	w.pumping = false
 	switch {
 	case s.closed:
