@@ -146,4 +146,4 @@ One survived at first: it let a block's next statement run on the primary before
 
 [Three alternating runs](earlier-figures.md#against-an-earlier-build) with one proxy core showed what the noisy ones had not. `oltp_read_write` fell from 874 a second to 647, though the primary's CPU for each fell by 36%.
 The proxy's core was 90% busy or more in both builds, and a block now costs it 1,399 µs for 1,123. `oltp_read_only` kept its rate within the noise, at 30% of the primary's CPU.
-So the rule should also ask which of the two is short of CPU: a proxy whose own thread is full gains nothing by moving a read. That is not built.
+So the rule should also ask which of the two is short of CPU: a proxy whose own thread is full gains nothing by moving a read. [That is now built](one-thread.md#what-each-change-gains).
