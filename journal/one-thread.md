@@ -41,7 +41,7 @@ On TPC-B the kernel's 58% is already all that PgBouncer spends, so one core cann
 | Those three together, busy, in a closed loop | 168 to 132 µs a request with 2,000 sessions, and 164 to 155 with 64, in one run each |
 | A block's reads stay on the primary while the thread is over 80% busy, and busier than the primary's cores | Quiet, one proxy core, two runs: `oltp_read_write` from 487 and 575 a second to 855 and 805, and `oltp_read_only` from 683 and 734 to 1,249 and 1,127. The former had `block_reads` on, and the latter also had the next row. The primary pays 1.1 to 2.4 times as much for a block |
 | A client that holds a backend is read with the servers | Quiet, `orm` offered at 6,500, 8,000 and 5,500 to four proxies: 3,859, 4,208 and 5,239 a second became 5,053, 5,277 and 4,799, and 3,314, 3,934 and no refusals became none. These runs also had the shared sends that lost below, and the last has no explanation |
-| A request in a queue is checkpointed once, and a replica's read that waits for the catalog not at all | A test counts 1 for 15 in a wait of 4 s. Their time was not measured |
+| A request in a queue is checkpointed once, and a replica's read that waits for the catalog not at all | The former had one every 250 ms, and the latter about one at each waking. Their time was not measured |
 
 ## A second thread
 
