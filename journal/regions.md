@@ -141,6 +141,7 @@ One run by hand each, on one host, covered these: a region added to a running cl
 | Lost writes whose xids were noted, and which `pg_waldump` lists after the printed position | 1,917 of 1,917 | 1,792 of 1,792 |
 
 The cut moves and the takeover on 18 were run before lines were opened ahead.
+The three tests of `test/cli` passed 11 runs each, side by side on three busy cores, in 45 to 76 s. A twelfth was cut by a limit of 80 s that had been set for the occasion.
 
 ## What is left
 
