@@ -93,3 +93,7 @@ The longest waits were 3.5 and 2.9 s, and 4,827 of 4,830 transactions were rescu
 
 **A wrong guess.** The primary sent 108,000 packets a second for 3,000 writes, which looked like chatter of ours. Counted by socket, two thirds are the tunnel's own copies.
 The rest are 9,900 from backends to proxies, 5,900 to standbys and 3,500 from the agent.
+
+### What that left open
+
+It had no rate that the fleet carries within 100 ms, no run of writes alone, and no direct connections to tell the machines' limit from ours. The same fleet answers those for the final code.
