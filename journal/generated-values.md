@@ -160,6 +160,15 @@ Builds that run [at the same time on one cluster](../experiments/kept-values-cos
 Rewriting takes 0.2 ms for a short insert and 3 to 5 ms for River's, off the proxy's thread. On five starved cores the share of replays that came too late rose from 10% to 25%.
 In a trace on four such cores, 44 waits for a rewriting took over 15 ms, and 448 for the new primary's catalog.
 
+With stamps kept, the `orm` mix at 500 requests a second on four overloaded cores had 139 of 145 open transactions rescued in 20 crashes. Its failures, in that run and others, were these:
+
+| Cause | Which |
+|---|---|
+| `rows_changed` | Its report from a temporary table, and its migration. A write that meets its own DDL rests on every table |
+| `locks_lost` | A savepoint beside another's rollback, which is [now told apart](replay-order.md) if the backend was killed |
+| 08006 | Holders of [a session's advisory lock](advisory-locks.md#why-unproven-ends-are-off) |
+| `replies_differ` | Two blocks with a stamp, in one crash. They were not traced, and did not recur in 46 crashes with a build that logged each divergence. One block of another run is not traced either |
+
 ## What it does not cover
 
 - Ids and UUIDs from triggers and functions, as in Sequelize's `findOrCreate`. That alone would take three rules for one library's text: for its exception handler, for a function that the transaction has made, and for rewriting one statement by the rows of the next.
