@@ -21,7 +21,7 @@ func (r *Relay) meetCluster(name string) bool {
 func (r *Relay) leaveCluster(successor string) {
 	r.log.Warn("the cluster has been founded again, so all sessions end", "sessions", r.Clients())
 	for _, s := range r.sessions {
-		s.leaveCluster(s.mayHaveCommitted())
+		s.leaveCluster(s.inDoubt())
 	}
 	for _, b := range snapshot(r.backends) {
 		b.retire()
@@ -29,6 +29,12 @@ func (r *Relay) leaveCluster(successor string) {
 	}
 	r.cluster = &takeover.Cluster{}
 	r.cluster.Meet(successor)
+}
+
+// inDoubt reports whether the request may have left something, if no more is heard of it.
+func (s *Session) inDoubt() bool {
+	w := s.w
+	return w != nil && (s.request.PartlyDone() || w.commit.MayStand(w.flight.Pending() > 0) || w.mayHaveWrittenUnmarked(s.class.db))
 }
 
 func (s *Session) leaveCluster(inDoubt bool) {

@@ -3,6 +3,7 @@ package relay
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/takeover"
@@ -28,6 +29,29 @@ func TestSessionsEndWithTheirCluster(t *testing.T) {
 	}
 	w.want("a new session's answer", w.newClient().query(readCount), "")
 	w.want("replays", w.relay.counters.Replays, uint64(0))
+}
+
+func TestWhatCannotHaveCommittedEndsWithItsClusterInNoDoubt(t *testing.T) {
+	for _, texts := range [][]string{{readCount}, {"begin", insertRow, "rollback"}, {"begin", readCount}, {"begin", insertRow}} {
+		w := newAsyncSimulation(t)
+		w.view.Cluster = "own"
+		w.relay.SetView(w.view)
+		c, last := w.newClient(), len(texts)-1
+		for _, text := range texts[:last] {
+			w.want(text, c.query(text), "")
+		}
+		w.wakeDelay = map[string]time.Duration{}
+		for _, node := range w.view.Nodes {
+			w.wakeDelay[node.Name] = time.Hour
+		}
+		w.want("the answer", c.query(texts[last]), noAnswer)
+		w.view.Cluster = "restored"
+		w.relay.SetView(w.view)
+		w.turn(1)
+		if told := string(c.link.out); !c.link.eof || !strings.Contains(told, "C"+failure.CodeAdminShutdown) {
+			t.Errorf("%q got %q", texts, told)
+		}
+	}
 }
 
 func TestNoSessionOutlivesItsClusterByItsCheckpoint(t *testing.T) {

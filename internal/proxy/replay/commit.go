@@ -182,6 +182,14 @@ func (c *Commit) Risk() Risk { return c.risk }
 // Ending reports whether the end of the transaction has been sent.
 func (c *Commit) Ending() bool { return c.phase != Open }
 
+// MayStand reports whether any of it may have taken effect for good. running says that a statement is unanswered.
+func (c *Commit) MayStand(running bool) bool {
+	if !c.Covered() {
+		return running || c.Ending()
+	}
+	return c.phase != Open && c.phase != Unmarked && c.phase != Void
+}
+
 // Failed reports whether the transaction has been aborted. What has committed by itself still stands.
 func (c *Commit) Failed() bool { return c.failed }
 
