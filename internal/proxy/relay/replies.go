@@ -245,6 +245,9 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	if string(code) == failure.CodeCanceled {
 		w.overran = w.timed || s.madeWay()
 	}
+	if !w.overran {
+		w.displacement.NoteError()
+	}
 	blame := failure.BlameOf(msg, e.sent, e.fx)
 	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
 		if st := &e.fx[0]; blame.MayHaveMade {

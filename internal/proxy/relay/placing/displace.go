@@ -11,7 +11,7 @@ import (
 
 // Displacement is an attempt's part in that.
 type Displacement struct {
-	showsData bool // a statement other than a SET or its like has replied
+	showsData bool // a statement other than a SET or its like has replied, or any has failed
 	signalled bool // a cancel that comes now is the proxy's
 }
 
@@ -19,6 +19,9 @@ type Displacement struct {
 func (d *Displacement) NoteReply(of []effects.Statement) {
 	d.showsData = d.showsData || len(of) == 0 || effects.AnyQuery(of[:1])
 }
+
+// NoteError takes an error that the client is to see. A second run might succeed.
+func (d *Displacement) NoteError() { d.showsData = true }
 
 // Signal says that the proxy is cancelling the statement.
 func (d *Displacement) Signal() { d.signalled = true }
