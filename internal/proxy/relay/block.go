@@ -101,6 +101,18 @@ func (s *Session) comesFirst(stmts []effects.Statement) bool {
 	return true
 }
 
+// stillFirst is the last check before that Bind. The prelude has gone by an analysis that a change of the catalog may have overtaken,
+// so that something has had to be run behind it. If it returns false, the batch has started over, for a prelude that has that too.
+func (s *Session) stillFirst(stmts []effects.Statement) bool {
+	w := s.w
+	if !w.flight.Implicit() || w.executed || w.givenAll || !w.comesFirstInTransaction(stmts) || effects.AnyOf(stmts, effects.Unparsed) || !s.movable() {
+		return true
+	}
+	w.givenAll = true
+	s.rerun()
+	return false
+}
+
 // readyStatus is for a ReadyForQuery.
 func (w *work) readyStatus() byte {
 	if w.backendBlock.StaysOpen() {

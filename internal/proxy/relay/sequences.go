@@ -83,8 +83,10 @@ func (w *work) standsAlone() bool {
 func (s *Session) lendSequencesAhead(stmts []effects.Statement) {
 	if w := s.w; len(s.sequences) > 0 && currval.Reads(stmts) && w.comesFirstInTransaction(stmts) && !effects.AnyOf(stmts, effects.Opaque) {
 		text, _ := s.drawing().Lend(stmts, w.doubts.Opaque() || s.pin == session.Unnamed)
+		s.run(sqlBeginPrelude, exchange.Prelude) // behind a Sync, the statement would run though the prelude had failed
 		s.carrying().Set(probe.SequenceSetting, &text, false, exchange.Prelude)
-		s.send(syncMessage, exchange.Prelude)
+		s.run(sqlCommit, exchange.Prelude)
+		w.flight.Committed()
 		w.currvals.LendForSession()
 	}
 }
