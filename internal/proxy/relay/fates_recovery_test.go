@@ -7,7 +7,7 @@ var recoveryFates = []fated{
 	{summedUp, "Frozen: owed", "owed reply"},
 	{summedUp, "Frozen: known", "State"},
 	{summedUp, "History: acted unmarked sentWhole drawn", "acted unmarked sentWhole drawn"},
-	{derived, "History: recovered attempts cutShorts misfits", "a successor counts its own runs"},
+	{derived, "History: recovered attempts cutShorts misfits cancels", "a successor counts its own runs"},
 	{safelyLost, "History: ran", "it serves a replay"},
 	{summedUp, "MadeNames: Made MayMake", "made mayMake"},
 	{safelyLost, `Ahead: requests; CatchUp: ticket; Listing: listed Trail; Resting: first writesBefore; Tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;

@@ -86,6 +86,8 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			s.end(err)
 		case s.pin != 0:
 			s.end(leftover.Lost(s.pin))
+		case err.Code == failure.CodeCanceled && w.commit.Phase() <= replay.Marked:
+			s.preludeCancelled(err)
 		case w.commit.Phase() > replay.Marked || !w.history.Misfit():
 			s.end(failure.StateLost(replay.SessionSettings, "the server refuses one of its settings: "+err.Message))
 		default:
@@ -93,6 +95,20 @@ func (b *Backend) misfit(culprit *Session, e *expect, err *wire.Error) {
 			w.commit.Skip()
 			s.rerun()
 		}
+	}
+}
+
+// preludeCancelled follows a timeout or a cancel, which says nothing about the session's settings. The timeout
+// may be one that another session has left there. So the request gets the error only when its own time is up.
+func (s *Session) preludeCancelled(err *wire.Error) {
+	w := s.w
+	w.commit.Skip()
+	limit := cmp.Or(s.class.logins.Timeout(&s.settings, "statement_timeout"), s.r.holdLimit())
+	if w.history.PreludeCancelled(s.r.now-cmp.Or(w.clock.Began(), w.since) >= min(limit, s.r.holdLimit())) {
+		w.avoid.Note(placing.Unfit)
+		s.rerun()
+	} else {
+		s.fail(failure.New(err.Code, "%s", err.Message))
 	}
 }
 

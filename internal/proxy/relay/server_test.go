@@ -325,6 +325,9 @@ func (s *server) execute(p bound) bool {
 		}
 	case s.tell(text):
 		return text != tellByError
+	case strings.HasPrefix(text, probe.Set(1, true)) && s.world.slowSets > 0:
+		s.world.slowSets--
+		return s.fail(failure.CodeCanceled)
 	case strings.HasPrefix(text, probe.Set(1, true)):
 		for i := 1; i < len(p.args); i += 2 {
 			into := s.changed

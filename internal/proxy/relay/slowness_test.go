@@ -23,6 +23,8 @@ type slowness struct {
 	wakeDelay map[string]time.Duration // by node: until an idle backend gets a core
 	longTime  time.Duration            // spent on readLong
 
+	slowSets int // how many of the next changes of settings by the proxy time out
+
 	failedSignals int // how many of the next calls for one fail
 	signals       int // that have been sent
 }

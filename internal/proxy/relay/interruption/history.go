@@ -15,6 +15,7 @@ type History struct {
 	attempts  int  // replays
 	cutShorts int  // replays that have started over after a timeout
 	misfits   int  // backends that have refused the session's settings
+	cancels   int  // preludes that have been cancelled
 	recovered bool // it has outlived a backend
 
 	ran       bool // an earlier attempt has executed statements
@@ -71,6 +72,14 @@ func (h *History) Misfit() bool {
 	h.misfits++
 	h.TurnedAway()
 	return true
+}
+
+// PreludeCancelled is TurnedAway for a timeout or a cancel. It reports whether another backend is to be tried.
+func (h *History) PreludeCancelled(timeIsUp bool) bool {
+	const alwaysTried = 2 // the client's own statement has not had its chance
+	h.cancels++
+	h.TurnedAway()
+	return !timeIsUp || h.cancels <= alwaysTried
 }
 
 // CutShort notes that a timeout has ended a replay, and reports whether that may start over.
