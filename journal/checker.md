@@ -361,9 +361,9 @@ Only one of the seven runs had no violation of any kind. The checker was correct
 
 | Violation | Count | Cause |
 |---|---|---|
-| 40001 for a block, with no failover | 1 block | **A bug.** It had seen only errors, under savepoints, and was displaced from a lock's queue and run again. `Displacement.NoteReply` does not hear of errors. A case repeats it |
-| 40001 for a lone write at a worker's death, 10 s after a promotion | 12 | **Probably a bug**, by reading. `EndEarlyReaders` had terminated sessions for a failover slot, and `LastTerminates` takes all but the fence's for an operator's |
-| 2D000 for a lone `CALL` of a procedure that commits | 1 | **A bug of unknown cause.** See [the leads](open-leads.md#left-by-the-checker-on-commit-10bb769e) |
+| 40001 for a block, with no failover | 1 block | **[A bug](bugs/displaced-after-an-error.md), since fixed.** It had seen only errors, under savepoints, and was displaced from a lock's queue and run again. `Displacement.NoteReply` does not hear of errors. A case repeats it |
+| 40001 for a lone write at a worker's death, 10 s after a promotion | 12 | **[A bug](bugs/slots-end-sessions-like-an-operator.md), since fixed.** `EndEarlyReaders` had terminated sessions for a failover slot, and `LastTerminates` takes all but the fence's for an operator's |
+| 2D000 for a lone `CALL` of a procedure that commits | 1 | **[A bug](bugs/call-beside-a-migration.md), since fixed** |
 | 10.05 to 10.09 s, and then the answer | 4 | A majority came back just before their limit, and they then had to run. One takes no lock, so that is a miss of P7 |
 | 10.0 to 10.5 s, and then 53300, for a write to a hot row | 4 | Probably a wait for the row's lock, which P7 leaves out, and then the queue. A record does not show that wait |
 | 10.1 to 12.1 s for such writes | 15 | The checker's own. In those examined, its block held a table while it waited for a proxy that was cut off, and an `ALTER TABLE` queued behind it |
@@ -389,4 +389,4 @@ Seven takeovers, four with the old home still writing, had 296,401 acknowledged 
 | The first new write, after the command began | 0.3 to 0.6 s |
 | The old home's last write, after the link's return | 0.3 to 0.8 s |
 | Old sessions that the new home served | 0 |
-| Requests that could not commit, and got FATAL 08007 in place of 57P01 | 51 in four takeovers. `leaveCluster` takes any end of a transaction for a commit. A case repeats it for `ROLLBACK` |
+| Requests that could not commit, and got FATAL 08007 in place of 57P01 | 51 in four takeovers. `leaveCluster` takes any end of a transaction for a commit. [Since fixed](bugs/takeover-doubts-a-rollback.md) |

@@ -105,7 +105,6 @@ These are open.
 
 | Lead | How often | What is known |
 |---|---|---|
-| A lone prepared `CALL` of a procedure that commits gets 2D000 from the server | Twice, with no failover | Something of the proxy's probably ran ahead of it in its transaction, which PostgreSQL 18 takes for a block. DDL ran beside it. DDL between its Bind and Execute does not repeat it, and nor did 7,000 calls with `log_statement = all` |
-| A session with a `statement_timeout` of a few milliseconds gets FATAL 08006, "the server refuses one of its settings: canceling statement due to statement timeout" | 22 times, all with `log_statement = all` | The prelude runs under that timeout, and `Backend.misfit` ends the session when that repeats. One of them had no timeout of its own, so it probably met one that another session had left on the backend |
 | A switchover beside a busy far region gives 57P03 | About 120 requests in ten switchovers | They took up to 20 s to find a moment with no transaction. Nearly all of the errors were the far proxy's, which was already giving 53300 |
+| A request that starts at its last moment is answered after 10.05 to 10.09 s | 4 requests in one outage | Seven nodes had a majority again 9.35 s into the wait, with cores 80% busy. Those that were still queued at 9.5 s were refused in time. These had started, and took over 0.5 s. Only a refusal from 9 s on, or 08007 for a running write, would cover that. Either turns answers into errors, so neither was built |
 | A far proxy answers or refuses after up to 10.6 s | 15 requests in 11 faults | Some take no lock. Round trips on the link probably do not count as waiting |

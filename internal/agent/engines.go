@@ -29,6 +29,7 @@ func (a *Agent) newEngine(opts engine.Options) (engine.Engine, server.Database, 
 		opts.Carry = func(ctx context.Context, p engine.Proposal) error { return a.database.(*managed).carry(ctx, p) }
 		opts.Streams = func() { a.database.(*managed).Streams() }
 		opts.Terminated = func(database string, pid uint32) { a.database.(*managed).Terminated(database, pid) }
+		opts.EndOnStandby = func(ctx context.Context, end func()) { a.database.(*managed).EndOnStandby(ctx, end) }
 		opts.ProxiesCert = a.identity.Proxies().PEM()
 		server, err := postgres.New(opts)
 		if err != nil {

@@ -58,6 +58,8 @@ type Options struct {
 	Streams func()
 	// Terminated is called for each reader that the engine ends to let replay finish. It may be nil.
 	Terminated func(database string, pid uint32)
+	// EndOnStandby runs end, by which the engine terminates a standby's sessions and waits until they have gone. It may be nil.
+	EndOnStandby func(ctx context.Context, end func())
 	// Changed asks, from any goroutine, for a call of Status ahead of its time. It does not block.
 	Changed func()
 	// Exited is called, from any goroutine, when the server ends other than by

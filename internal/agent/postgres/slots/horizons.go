@@ -102,7 +102,12 @@ func (k *Keeper) EndEarlyReaders(ctx context.Context) error {
 	}
 	until := slices.MaxFunc(slices.Collect(maps.Values(made)), time.Time.Compare)
 	k.Opts.Log.Info("ending the sessions that are older than the copy of a failover slot, since they could prune catalog rows that it needs", "copied", until)
-	oldest, err := k.endSessions(ctx, until)
+	var oldest *time.Time
+	if end := func() { oldest, err = k.endSessions(ctx, until) }; k.Opts.EndOnStandby != nil {
+		k.Opts.EndOnStandby(ctx, end)
+	} else {
+		end()
+	}
 	if err != nil || oldest == nil {
 		return err
 	}

@@ -22,10 +22,14 @@ const countedWithin = 3 * time.Second
 
 const countEvery = 5 * time.Second
 
+// countPatience is how long a promotion waits for a count.
+const countPatience = 250 * time.Millisecond
+
 type terminates struct {
 	looks     wait.Batcher[struct{}, map[string]time.Time]
 	mu        sync.Mutex
 	databases map[string]terminated
+	excused   bool                  // whatever is counted now has ended no write
 	ended     map[process]time.Time // the backends that the agent has found alive and terminated, and when
 }
 
@@ -73,7 +77,7 @@ func (t *terminates) note(counts map[string]int64, began time.Time) map[string]t
 			more = count
 		}
 		explained := min(more, max(0, int64(len(d.own))-d.ownShown))
-		if more > explained {
+		if more > explained && !t.excused {
 			d.foreignAt = time.Now()
 		}
 		if d.count, d.ownShown = count, d.ownShown+explained; began.Sub(d.ownAt) > countedWithin {
@@ -93,6 +97,30 @@ func (s *Services) LastTerminates(ctx context.Context) (map[string]time.Time, er
 // Terminated notes a backend that another part of the agent has ended, so that it does not pass for an operator's doing.
 func (s *Services) Terminated(database string, pid uint32) {
 	s.terminates.expect(control.Backend{Database: database, PID: pid}, 1)
+}
+
+// EndOnStandby runs end, which terminates sessions of a standby and waits until they have gone. None of them can have
+// been writing, so all that is counted by then is passed over. If a count is late, they pass for an operator's doing.
+func (s *Services) EndOnStandby(ctx context.Context, end func()) {
+	count := func() error {
+		ctx, cancel := context.WithTimeout(ctx, countPatience)
+		defer cancel()
+		for {
+			if _, err := s.LastTerminates(ctx); err == nil || wait.Sleep(ctx, time.Millisecond) != nil { // the agent's own connections are among those that end
+				return err
+			}
+		}
+	}
+	s.terminates.excuse(count() == nil)
+	defer s.terminates.excuse(false)
+	end()
+	_ = count()
+}
+
+func (t *terminates) excuse(all bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.excused = all
 }
 
 // Ended implements server.TerminateCounter.
