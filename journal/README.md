@@ -57,6 +57,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 
 - [The fleet at peak, on separate machines](fleet-at-peak.md)
 - [A crash under 40,000 sessions](crash-at-peak.md)
+- [A full thread](one-thread.md)
 - [The agent goes ahead of its server's clients](agent-priority.md)
 - [From the primary's death to the election](election-time.md)
 - [From the promotion to the last waiting client](failover-path.md)
