@@ -30,6 +30,7 @@ var heldByPlans = []struct{ expression, setting, value string }{
 	{"'a'::bytea::text", "bytea_output", "escape"},
 	{"quote_ident('a')", "quote_all_identifiers", "on"},
 	{"('{null}'::text[])[1] is null", "array_nulls", "off"},
+	{`length('\n')`, "standard_conforming_strings", "off"},
 	{"null = null", "transform_null_equals", "on"},
 	{"(select who from whose)", "search_path", "other, public"},
 	{"whoever()", "search_path", "other, public"},
@@ -159,6 +160,9 @@ func TestSessionsShareThePlansOfAPlainTriggerWhateverTheirSettings(t *testing.T)
 	for i := range 4 {
 		client := pgtest.Connect(t, dsn)
 		client.Exec(t, fmt.Sprint("set debug_print_plan = on; set client_min_messages = log; set extra_float_digits = ", i))
+		if i%2 == 1 {
+			client.Exec(t, "set standard_conforming_strings = on")
+		}
 		replies, err := client.Must("Query insert into t default values")
 		testkit.Must(t, err)
 		if plans := strings.Count(fmt.Sprintf("%#v", replies), "{PLANNEDSTMT"); (plans == 1) != (i > 0) {

@@ -67,7 +67,7 @@ func (o *serving) LoginFailed(replica bool) bool {
 }
 
 func (o *serving) Planning(of reuse.Aspect) uint64 {
-	return (*Session)(o).eagerSettings().Aspects[of] + o.class.db.config.Changes()<<2
+	return (*Session)(o).eagerSettings().Aspects.Of(of, o.told) + o.class.db.config.Changes()<<2
 }
 
 func (o *serving) RunsAsWritten(bind []byte) bool {

@@ -91,10 +91,21 @@ func aspectOf(name string, a *effects.Analyzer) (_ Aspect, held bool) {
 // Aspects identifies the values of settings by each Aspect.
 type Aspects [aspects]uint64
 
+// quoting is set by many drivers to what it is already. So it counts by the value that the server reports.
+const quoting = "standard_conforming_strings"
+
+// Of identifies one of them, for a session that has been told those parameters.
+func (a *Aspects) Of(of Aspect, told *session.Parameters) uint64 {
+	if of == ofSettings && told != nil && told.Get(quoting) != "on" {
+		return a[of] + session.HashPair(quoting, "off")
+	}
+	return a[of]
+}
+
 // HashAspects identifies a session's values of those.
 func HashAspects(settings *session.Settings, a *effects.Analyzer) (hashes Aspects) {
 	for name, value := range settings.All() {
-		if of, held := aspectOf(name, a); held {
+		if of, held := aspectOf(name, a); held && name != quoting {
 			hashes[of] += session.HashPair(name, value)
 		}
 	}
