@@ -35,6 +35,7 @@ var shownBy = [aspects]effects.Traits{ofPlanner: effects.MayHoldSetting, ofZone:
 type codePlans struct {
 	under  [aspects]Choice
 	period *reloads.Period
+	since  effects.Version // of the catalog, when the first was made
 
 	schemas schemaUse
 
@@ -201,6 +202,10 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		}
 		p.judge(checks, r.Refreshes, r.Analyzer.Version())
 		p.ran, p.traits = true, p.traits|traits
+		// The server does not plan again when a name comes to mean something else.
+		if p.since != r.Analyzer.Version() && !p.under[ofSettings].IsFreeFor(r.User) {
+			discards = discards || traits&effects.Unread != 0 || !st.RunsCode || r.Server.ChangedSince(st, p.since)
+		}
 		for of := range aspects {
 			if of != ofSettings && traits&shownBy[of] == 0 {
 				continue
@@ -217,7 +222,7 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		return false
 	}
 	if discards = discards && !r.Failed && !r.Analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
-		p.under, p.period = [aspects]Choice{}, r.Reloads.Period()
+		p.under, p.period, p.since = [aspects]Choice{}, r.Reloads.Period(), r.Analyzer.Version()
 	}
 	for of, c := range own {
 		if c.hash != 0 {
@@ -240,13 +245,14 @@ func (p *codePlans) suit(r *Request) bool {
 // BeginTransaction comes ahead of a transaction's prelude.
 func (b *Backend) BeginTransaction() { b.plans.begin() }
 
-// DoubtPlans follows a DISCARD PLANS that has not run.
+// DoubtPlans follows a DISCARD PLANS that has not run, or code that has run unforeseen.
 func (b *Backend) DoubtPlans() { b.plans.doubt() }
 
-// ReviewPlans comes ahead of a scrub, under that catalog.
-func (b *Backend) ReviewPlans(now effects.Version, checks *schemawatch.Checks) {
-	if p := &b.plans; b.use.since != now || p.unjudged != 0 && p.unjudgedAt != now {
-		p.doubt() // they may be of code that was never seen, or have names that now mean something else
+// ReviewPlans comes ahead of a scrub.
+func (b *Backend) ReviewPlans(r *Request, checks *schemawatch.Checks) {
+	now := r.Analyzer.Version()
+	if p := &b.plans; b.use.since < r.Surprise || b.soiledBy != nil && b.use.since != now || p.unjudged != 0 && p.unjudgedAt != now {
+		p.doubt() // they may be of code that was never seen
 	} else if b.soiledBy == somebody {
 		p.unjudged, p.unjudgedAt = checks.Next(), now
 	}
