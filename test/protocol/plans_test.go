@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdfast/internal/shared/config"
 	"holdfast/internal/tools/testkit"
 	"holdfast/test/pgtest"
 )
@@ -170,6 +171,23 @@ func TestSessionsShareThePlansOfAPlainTriggerWhateverTheirSettings(t *testing.T)
 		}
 		client.Close()
 	}
+}
+
+// The server does not plan a function's query again when a new table hides the one that it reads.
+// The migration has a role, and so a backend, of its own. It is over before the next session asks.
+func TestNoSessionGetsAPlanFromBeforeATableWasHidden(t *testing.T) {
+	t.Parallel()
+	_, _, dsn := startSmall(t, 18, 3, func(f *config.File) { f.Proxy.ReplicaReads = false })
+	createRoles(t, dsn)
+	pgtest.Exec(t, dsn, `create schema mine; grant usage on schema mine to public; create table whose as select 'public' as who; grant select on whose to public;
+		create function owner() returns text language plpgsql as 'begin return (select who from whose); end'`)
+	first, second := pgtest.Connect(t, pgtest.As(t, dsn, "alice")), pgtest.Connect(t, pgtest.As(t, dsn, "alice"))
+	first.Exec(t, "set search_path = mine, public")
+	second.Exec(t, "set search_path = mine, public")
+	pgtest.Exec(t, dsn, "alter default privileges in schema mine grant select on tables to public")
+	wantRows(t, first, "Query select owner()", "public")
+	pgtest.Exec(t, dsn, "create table mine.whose (who text)", "insert into mine.whose values ('mine')")
+	wantRows(t, second, "Query select owner()", "mine")
 }
 
 // The backend then has a temporary schema, so the server would not parse a statement again for a later session's first temporary table.

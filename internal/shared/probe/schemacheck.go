@@ -54,17 +54,27 @@ func constraintsChanged(idle string) string {
 func ConstraintCheck(idle string) string { return SchemaCheck + constraintsChanged("'"+idle+"'") }
 
 // No cache shows the rest, so the rows are compared. A snapshot from before a change shows only that the row has been replaced.
-// That locks pg_type until the transaction ends. The planner is not shown the OIDs, or it would never keep a plan.
+// That locks pg_type until the transaction ends.
 func domainsChanged(idle, oids, versions string) string {
 	return constraintsChanged(idle) + `
  or ` + versions + `::pg_catalog.int8 operator(pg_catalog.<>) (select coalesce(pg_catalog.bit_xor(` + DomainVersion + `), '0') from pg_catalog.pg_type
- where oid operator(pg_catalog.=) any ((select pg_catalog.string_to_array(` + oids + `, ',')::pg_catalog.oid[])::pg_catalog.oid[])
+ where oid operator(pg_catalog.=) any (` + oids + `::pg_catalog.oid[])
  and (xmax operator(pg_catalog.=) '0'::pg_catalog.xid or pg_catalog.current_setting('transaction_isolation') operator(pg_catalog.=) 'read committed'))`
+}
+
+// hiddenList keeps the planner from seeing the OIDs in a parameter, or it would never keep a plan.
+func hiddenList(oids string) string {
+	return `(select pg_catalog.string_to_array(` + oids + `, ',')::pg_catalog.oid[])`
+}
+
+// DomainCheckOf returns DomainCheck with those values, which are numerals, in its text. It is then planned once, and not six times.
+func DomainCheckOf(idle, oids, versions string) string {
+	return SchemaCheck + domainsChanged("'"+idle+"'", "'{"+oids+"}'", "'"+versions+"'")
 }
 
 // These are the checks for the others. Their last three texts are the OID of the IdleDomain,
 // the domains' OIDs with commas, and the exclusive or of the DomainVersion that is known of each.
 var (
-	DomainCheck        = SchemaCheck + domainsChanged("$1", "$2", "$3")
-	FailingDomainCheck = failsIf + invalidated + domainsChanged("$2", "$3", "$4") + thenFails
+	DomainCheck        = SchemaCheck + domainsChanged("$1", hiddenList("$2"), "$3")
+	FailingDomainCheck = failsIf + invalidated + domainsChanged("$2", hiddenList("$3"), "$4") + thenFails
 )

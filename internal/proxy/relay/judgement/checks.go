@@ -1,6 +1,8 @@
 package judgement
 
 import (
+	"bytes"
+
 	"holdfast/internal/proxy/relay/catalog"
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/schemawatch"
@@ -151,11 +153,14 @@ var (
 type DomainChecks struct {
 	idle        string
 	constraints CheckForm
+	spelt       map[string]*session.Statement // for the first sets of domains that are met, by their arguments
 }
 
 // Form takes the result of effects.Analyzer.DomainCheckArguments, and returns the check and its last arguments.
 func (d *DomainChecks) Form(args [][]byte, fails bool) (CheckForm, [][]byte) {
 	switch {
+	case len(args) > 1 && !fails:
+		return d.spell(args)
 	case len(args) > 1:
 		return ofDomains, args
 	case fails:
@@ -165,6 +170,23 @@ func (d *DomainChecks) Form(args [][]byte, fails bool) (CheckForm, [][]byte) {
 		d.constraints.Answering = session.Own(probe.ConstraintCheck(d.idle))
 	}
 	return d.constraints, nil
+}
+
+// spell gives a few sets of domains a check of their own, which has no parameters. Each takes a place among a backend's statements.
+func (d *DomainChecks) spell(args [][]byte) (CheckForm, [][]byte) {
+	const most = 8
+	key := bytes.Join(args, []byte(" "))
+	st := d.spelt[string(key)]
+	if st == nil && len(d.spelt) == most {
+		return ofDomains, args
+	} else if st == nil {
+		if d.spelt == nil {
+			d.spelt = map[string]*session.Statement{}
+		}
+		st = session.Own(probe.DomainCheckOf(string(args[0]), string(args[1]), string(args[2])))
+		d.spelt[string(key)] = st
+	}
+	return CheckForm{Answering: st}, nil
 }
 
 // CREATE INDEX CONCURRENTLY and its like wait for the old snapshots and the lock holders on the primary, and know nothing of a

@@ -61,3 +61,28 @@ func TestABackendThatKnowsTooManyNamesIsTainted(t *testing.T) {
 		t.Error("it is kept beyond the limit")
 	}
 }
+
+func TestOnlyASurpriseHasABackendScrubbed(t *testing.T) {
+	var b Backend
+	r := request(t)
+	b.NoteUse(new(User), r.Analyzer.Version()+1)
+	for later, want := range []Fitness{Use, Use, Reset} {
+		if r.Surprise = r.Analyzer.Version() + effects.Version(later); b.Fit(r, Offer{}) != want {
+			t.Errorf("with a surprise in version %d, the backend is not rated %v", r.Surprise, want)
+		}
+	}
+}
+
+func TestASessionThatBeginsWithItsTemporaryTablesLeavesTheirBackendFree(t *testing.T) {
+	r := request(t)
+	create := r.Analyzer.Analyze([]byte("create temporary table t (n int)"), effects.Lexing{})
+	for first, want := range map[*effects.Query]bool{create: false, r.Analyzer.Analyze([]byte("select 1"), effects.Lexing{}): true} {
+		var b Backend
+		r.First, r.User = first, new(User)
+		b.noteTemporary(r, &create.Statements[0], false)
+		r.User.hasTempSchema = true
+		if r.First = nil; r.LikesTempSchema() != want {
+			t.Errorf("after a transaction that began with %s, its other work likes that backend: %t", first.Shape, !want)
+		}
+	}
+}

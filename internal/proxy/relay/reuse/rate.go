@@ -39,6 +39,8 @@ func (b *Backend) Rate(r *Request, o Offer, a Asker, pooled *pool.Backend) int {
 		return -1
 	case taken:
 		return 0
+	case b.IsApart() && !r.LikesTempSchema():
+		return 1
 	case o.Replica || !r.LikesTempSchema():
 		return b.rateWarmth(r, o, a, pooled)
 	case b.temp.exists:

@@ -74,6 +74,7 @@ func (b *Backend) Finish(flags effects.Flags, pin session.Holdings) {
 // User is a session as its backends know it, by its address.
 type User struct {
 	hasTempSchema bool // it may have made one
+	saysTempFirst bool // its last transaction to make a temporary object began with that
 	compilesAnew  bool // its next transaction takes no function that another session has compiled
 	pinnedBefore  bool // see wouldLikeFresh
 	leftTraces    bool // a backend may have its plans, or be soiled by it

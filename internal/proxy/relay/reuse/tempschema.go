@@ -90,7 +90,10 @@ func BeginsTempSchema(first *effects.Query) bool {
 }
 
 // LikesTempSchema reports whether the session had better leave the other backends to those who need them.
-func (r *Request) LikesTempSchema() bool { return r.User.hasTempSchema || BeginsTempSchema(r.First) }
+// One whose transactions say so at once leaves those that have a temporary schema to such transactions.
+func (r *Request) LikesTempSchema() bool {
+	return r.User.hasTempSchema && !r.User.saysTempFirst || BeginsTempSchema(r.First)
+}
 
 // noteTemporary follows a statement that is being sent.
 func (b *Backend) noteTemporary(r *Request, st *effects.Statement, madeAnything bool) {
@@ -109,7 +112,7 @@ func (b *Backend) noteTemporary(r *Request, st *effects.Statement, madeAnything 
 		t.setApart(r.User)
 	}
 	if makesTempSchema(st) || mayMakeTemporary(st) {
-		t.askedBy = r.User
+		t.askedBy, r.User.saysTempFirst = r.User, BeginsTempSchema(r.First)
 	}
 	// No catalog shows what temporary objects lead to, and a function keeps the types that it has found among them.
 	if mayMakeTemporary(st) || madeAnything && t.tablesBy == r.User || r.Pin&session.TemporaryObjects != 0 {
