@@ -88,7 +88,8 @@ def run(cluster, primary, side, rate):
     others = [n for n in cluster["nodes"] if n is not primary]
     sessions = min(o.sessions, 128) if side == "direct" else o.sessions
     load = subprocess.Popen([o.holdfast, "drill", "load", "--mix", o.mix, "--sessions", str(sessions), "--rate", rate, "--warmup", f"{o.warmup}s", "--duration", f"{o.seconds}s",
-                             "--start-at", "-", *(f"--dsn={d}" for d in dsns), *(["--without", o.without] if o.without else [])], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                             "--start-at", "-", *(f"--dsn={d}" for d in dsns), *(["--without", o.without] if o.without else [])], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                            start_new_session=True)
     load.stdout.readline()
     start = int(time.time()) + 1
     print(start, file=load.stdin, flush=True)
