@@ -145,6 +145,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Where the primary's CPU went](primary-cpu.md)
 - [What the servers do beside the application's work](own-work.md)
 - [An application with 40,000 sessions](many-sessions.md)
+- [What the primary does for an ORM's request](tenants-plans.md)
 - [Plans stay](plans-stay.md)
 - [What the proxy adds to a transaction](own-statements.md)
 - [Reads within a block on replicas](block-reads.md)
