@@ -145,7 +145,7 @@ def summarize(began, struck):
     calm = [w for w in r["timeline"] if 1000 * (began + o.warmup) <= w["unix_ms"] < 1000 * (began + o.warmup + o.calm) - 500]
     usual = sorted(w["p99_ms"] for w in calm)[len(calm) // 2]
     print(f"{r['tps']:.0f} a second, p50 {r['p50_ms']:.1f}, p99 {r['p99_ms']:.0f}; calm p99 {usual:.0f}, at worst {max(w['p99_ms'] for w in calm):.0f}; errors {r['errors']}, "
-          f"violations {sum(v['violations'] for v in r['verdicts'])}, dropped {r['dropped_sessions'] + r['dropped_with_their_state']}, "
+          f"violations { {v['promise']: v['violations'] for v in r['verdicts'] if v['violations']} or 0}, dropped {r['dropped_sessions'] + r['dropped_with_their_state']}, "
           f"rescued {sum(x['rescued'] for x in rescues)} of {sum(x['interrupted'] for x in rescues)}, on replicas {r['replica_share']:.0%}")
     for at, following in zip(struck, struck[1:] + [float("inf")]):
         windows, end = [w for w in r["timeline"] if at - 500 <= w["unix_ms"] < following - 500], at
