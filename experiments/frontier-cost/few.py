@@ -1,7 +1,7 @@
 """What a few clients wait for. Usage: few.py RUNS LOADS DIR...
 
 Each DIR is that of a running `holdfast up` on PostgreSQL with pgbench's tables. They take turns with direct connections to the first one's
-primary, and with the PgBouncer that $PGBOUNCER names, on $PGBOUNCER_PORT. A load is SCRIPT,CLIENTS[,RATE], and a script that ends in -C connects each time.
+primary, and with any PgBouncer that $PGBOUNCER names, on $PGBOUNCER_PORT. A load is SCRIPT,CLIENTS[,RATE], and a script that ends in -C connects each time.
 """
 import json, os, re, shutil, subprocess, sys, tempfile, time, urllib.parse, urllib.request
 
@@ -14,13 +14,13 @@ for name, text in scripts.items():
     open(f"{folder}/{name}", "w").write("\\set id random(1, 100000)\n" + text)
 clusters = {d: json.load(open(d + "/cluster.json")) for d in sys.argv[3:]}
 primary = next(n["dsn"] for n in clusters[sys.argv[3]]["nodes"] if not os.path.exists(n["data_dir"] + "/standby.signal")) + "?sslmode=disable"
-url, port = urllib.parse.urlparse(primary), os.environ["PGBOUNCER_PORT"]
+url, port = urllib.parse.urlparse(primary), os.environ.get("PGBOUNCER_PORT")
 verifier = subprocess.check_output([BIN + "/psql", primary, "-Atc", "select rolpassword from pg_authid where rolname = user"], text=True).strip()
 open(folder + "/users", "w").write(f'"{url.username}" "{verifier}"\n')
 open(folder + "/ini", "w").write(f"[databases]\napp = host=127.0.0.1 port={url.port}\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\n"
                                  f"auth_type = scram-sha-256\nauth_file = {folder}/users\npool_mode = transaction\nmax_prepared_statements = 100\nserver_tls_sslmode = disable\n")
-peer = subprocess.Popen([os.environ["PGBOUNCER"], "-q", *(["-u", "nobody"] if os.getuid() == 0 else []), folder + "/ini"])
-sides = {"direct": (primary, None), "pgbouncer": (primary.replace(f":{url.port}/", f":{port}/"), None)}
+peer = subprocess.Popen([os.environ.get("PGBOUNCER", "true"), "-q", *(["-u", "nobody"] if os.getuid() == 0 else []), folder + "/ini"])
+sides = {"direct": (primary, None)} | ({"pgbouncer": (primary.replace(f":{url.port}/", f":{port}/"), None)} if port else {})
 sides |= {d.rstrip("/c").rpartition("/")[2]: (c["proxies"][0]["dsn"], c["proxies"][0]["http"]) for d, c in clusters.items()}
 
 

@@ -20,6 +20,11 @@ const (
 	// ownPart is how much of a server's cores the backends must get for a crowd to be of their own making.
 	ownPart = 0.4
 
+	// strainedFrom is the part of a server's cores in use from which requests begin to wait for one.
+	strainedFrom = 0.7
+	// fullPart is what the backends get of a server that they have filled. Under a quota nothing else tells.
+	fullPart = 0.5
+
 	leastLimit = 2
 	limitStep  = 0.25
 	// idleEnough is the part of its cores that a server may leave unused. Backends that wake together, as after a commit, can crowd one that does.
@@ -48,6 +53,7 @@ type server struct {
 	stretch        float64       // how many times longer a statement takes for want of a core
 	covers         time.Duration // the time that the answer is of
 	busy           float64       // the part of its cores that is in use
+	strain         float64       // see PrimaryStrain
 	crowding       float64       // over 1, it has more runnable backends than it needs
 }
 
@@ -175,6 +181,7 @@ func (s *Scheduler) Measured(node string, load control.Load, known bool) {
 		at.retry, at.crowding = s.facts.Now+measureRetry, 0
 	} else if load.Cores > 0 {
 		at.busy = 1 - load.Idle
+		at.strain = max(0, min(at.busy, load.Running/(fullPart*cores))-strainedFrom) / (1 - strainedFrom)
 	}
 	for _, c := range s.classes {
 		if n := c.nodes[node]; n != nil && known {
@@ -252,4 +259,12 @@ func (s *Scheduler) PrimaryBusy() float64 {
 func (s *Scheduler) PrimaryCrowded() bool {
 	at := s.server(s.primary)
 	return at.crowding > 1 && s.facts.Now-at.askedAt < 3*measureEvery
+}
+
+// PrimaryStrain is zero while the primary has time to spare, and rises to 1 as the fleet's backends use that up.
+func (s *Scheduler) PrimaryStrain() float64 {
+	if at := s.server(s.primary); s.facts.Now-at.askedAt < 3*measureEvery {
+		return at.strain
+	}
+	return 0
 }

@@ -365,3 +365,23 @@ func TestEarlierCheapWorkDoesNotExcuseAnOverload(t *testing.T) {
 		t.Errorf("one waited %v", h.longest)
 	}
 }
+
+func TestOnlyItsOwnBackendsStrainThePrimary(t *testing.T) {
+	for name, c := range map[string]struct {
+		load     control.Load
+		age      time.Duration
+		strained bool
+	}{
+		"full":                  {control.Load{Cores: 4, Running: 3}, 0, true},
+		"full a while ago":      {control.Load{Cores: 4, Running: 3}, 3 * measureEvery, false},
+		"half idle":             {control.Load{Cores: 4, Running: 2, Idle: 0.5}, 0, false},
+		"full of others' doing": {control.Load{Cores: 4, Running: 1}, 0, false},
+	} {
+		var s Scheduler
+		s.NewEpoch("first")
+		s.facts.Now = c.age
+		if s.Measured("first", c.load, true); (s.PrimaryStrain() > 0) != c.strained {
+			t.Errorf("%s: the strain is %v", name, s.PrimaryStrain())
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (r *Relay) askFrontier() time.Duration {
 	if len(r.delegates.list) > 0 { // their blocks hold the backends that the queue waits for
 		queueing = 0
 	}
-	r.frontier.Spare(r.now, queueing)
+	r.frontier.Spare(r.now, queueing, r.sched.PrimaryStrain())
 	if cause := r.frontier.Cause(polling); r.frontier.Due(r.now, polling) <= 0 {
 		r.counters.CountFrontier(cause)
 		r.rounds.AskWith(r.frontier.Sent(r.now))

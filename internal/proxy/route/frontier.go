@@ -50,7 +50,7 @@ type Frontier struct {
 	wanted             Ticket
 	awaited            Ticket // the first request of the wait that is under way
 	paced, pacedOpen   bool
-	spared             time.Duration // see Spare
+	spared, strained   time.Duration // see Spare
 	queueing, queuedAt time.Duration
 	readers            readers
 	sentAt             [History]time.Duration // by ticket

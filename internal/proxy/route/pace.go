@@ -13,6 +13,8 @@ const (
 	worthAGap = 16
 	// One part in sparedPart of the primary's queueing time makes a gap, of up to mostSpared times the least.
 	sparedPart, mostSpared = 8, 5
+	// strainedGap is that of a primary with no idle time.
+	strainedGap = 5 * time.Millisecond
 	// A session counts as a reader for one or two of these.
 	readerWindow = 25 * time.Millisecond
 )
@@ -70,25 +72,28 @@ func (f *Frontier) fleetGap() time.Duration {
 	return min(perProxy*time.Duration(max(0, f.Latest.BusyProxies-few)), longestPace)
 }
 
-// Spare takes the time for which requests queue for the primary. A small part of that is then added to the gaps, since the
-// primary needs its CPU more than anybody needs a quick answer. See journal/primary-cpu.md.
-func (f *Frontier) Spare(now, queueing time.Duration) {
+// Spare takes the time for which requests queue for the primary, and how short it is of CPU, from 0 to 1. The gaps then grow,
+// since the primary needs its CPU more than anybody needs a quick answer. See journal/primary-cpu.md.
+func (f *Frontier) Spare(now, queueing time.Duration, strain float64) {
 	if queueing != f.queueing {
-		f.queueing, f.queuedAt, f.spared = queueing, now, queueing/sparedPart
+		f.queueing, f.queuedAt = queueing, now
 	} else if now-f.queuedAt > quietAfter {
-		f.spared = 0 // it is an average over requests, and there have been none
+		queueing = 0 // it is an average over requests, and there have been none
 	}
+	f.strained = time.Duration(strain * float64(strainedGap))
+	f.spared = max(queueing/sparedPart, f.strained)
 }
 
 // VisibleGap returns the least time between requests that have the agent read the locks, which costs as much as ten others.
 func (f *Frontier) VisibleGap() time.Duration { return min(4*f.spared, heartbeat) }
 
-// readsDueAt returns the earliest time for their next request. A few clients that all wait already would gain nothing by a gap.
+// readsDueAt returns the earliest time for their next request. A few clients that all wait already would gain nothing by a gap,
+// unless it is the primary that holds them back.
 func (f *Frontier) readsDueAt() time.Duration {
 	r := &f.readers
 	all := max(r.count, r.previous)
 	toCome := min(max(all-max(1, r.waiting), all/8), worthAGap)
-	return r.paidTo + f.readGap()*time.Duration(toCome)/worthAGap
+	return r.paidTo + max(f.readGap()*time.Duration(toCome)/worthAGap, min(f.strained, f.readGap()))
 }
 
 // payForRequest notes one that is being sent, for whatever reason.

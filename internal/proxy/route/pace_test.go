@@ -82,7 +82,7 @@ func TestReadsAskLessOftenOnlyWhileThePrimaryHasAQueue(t *testing.T) {
 		{3 * time.Second, time.Second, 5 * time.Millisecond},
 		{4 * time.Second, time.Second, time.Millisecond}, // no request has renewed it
 	} {
-		if f.Spare(c.at, c.queueing); f.readGap() != c.gap {
+		if f.Spare(c.at, c.queueing, 0); f.readGap() != c.gap {
 			t.Errorf("at %v, a queue of %v gives a gap of %v, want %v", c.at, c.queueing, f.readGap(), c.gap)
 		}
 	}
@@ -118,6 +118,21 @@ func TestACommitsConfirmationDoesNotWaitForALargeFleet(t *testing.T) {
 		f.Answer(time.Minute, &control.Frontier{Epoch: 1, Lease: time.Second, BusyProxies: 12, Wary: true, Hold: hold}, 1)
 		if f.Pace(true, false); f.Due(time.Minute, false) != want {
 			t.Errorf("with Hold %v it is due after %v, want %v", hold, f.Due(time.Minute, false), want)
+		}
+	}
+}
+
+func TestEvenAFewReadersWaitForAStrainedPrimary(t *testing.T) {
+	for strain, want := range map[float64]time.Duration{0: 0, 0.5: strainedGap / 2, 1: strainedGap} {
+		var f Frontier
+		f.Spare(time.Minute, 0, strain)
+		for range readBurst + 2 {
+			f.Sent(time.Minute)
+			f.Answer(time.Minute, &control.Frontier{Epoch: 1, Lease: time.Second}, 1)
+		}
+		f.NoteReader(time.Minute, new(Reader))
+		if f.ReadTicket(); f.Due(time.Minute, false) != want {
+			t.Errorf("under a strain of %v the request is due after %v, want %v", strain, f.Due(time.Minute, false), want)
 		}
 	}
 }
