@@ -72,6 +72,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [A primary that is alive and commits nothing](stalled-primary.md)
 - [Bounding what a failover must replay](replay-brake.md)
 - [The lease is checked when a request is sent](lease-at-send.md)
+- [What a few clients wait for](few-clients.md)
 - [A round of the voters behind every request](rounds.md)
 - [Which cluster a proxy means](which-cluster.md)
 - [Whose vote counts after a restart](restart-rules.md)
