@@ -40,7 +40,7 @@ func (b *Backend) Rate(r *Request, o Offer, a Asker, pooled *pool.Backend) int {
 	case taken:
 		return 0
 	case b.IsApart() && !r.LikesTempSchema():
-		return 1
+		return unsuited
 	case o.Replica || !r.LikesTempSchema():
 		return b.rateWarmth(r, o, a, pooled)
 	case b.temp.exists:
