@@ -57,7 +57,7 @@ One proxy on the quiet machine, by [`spare-cores.sh`](../experiments/one-thread)
 **A wrong guess.** Sharing the sends was expected to give 40%, and reads lost by it. Most likely the helpers wake when the sends are nearly over, and a loop that parks for them goes on on another core, with cold caches.
 The courier may come late at no cost. The loop makes any send that is left when it next needs that connection, and never parks. A checkpoint still comes before its sends, and the next worker asks the kernel which of them were made.
 
-It costs up to a fifth more CPU, so it works only while the loop is 80% busy, on three cores or more.
+It costs 12% to 41% more CPU, so it works only while the loop is 80% busy, on three cores or more.
 
 ## What gained nothing, or too little
 
