@@ -1,6 +1,6 @@
 # What the primary does for an ORM's request
 
-**Decision.** Seven changes that keep backends warm, and ask only about what a session's search path leads to. **The aims of half of direct's CPU and twice its capacity are missed.** [What is left](#what-is-left) says why.
+**Decision.** Five changes that keep backends warm, and ask only about what a session's search path leads to. **The aims of half of direct's CPU and twice its capacity are missed.** [What is left](#what-is-left) says why.
 
 ## The account
 
@@ -39,10 +39,18 @@ Counts from a busy machine, at 400 to 500 a second through one proxy. Each is on
 | **An insert follows only the sequences in its footprint.** It had asked for `currval` of each tenant that its session had served, and waited for the quorum before showing an id | No other schema can be reached. A statement that leaves a cursor or a deferred trigger, or meets a change, follows all as before | 0.2 errors in the log and 0.11 barriers for an operation | About 0.01 errors, and barriers fell off the list, below 0.05 |
 | **A parameter's plain type adds its own schema to the footprint**, where it had added all. The first change did nothing for half of the inserts without this | Such a type sets nothing off | | Counted with the first |
 | **A read that a migration sends back from a replica is not banned** | A ban only chooses where to run | 7 bans kept 903 reads of 6,500 on the primary | No ban |
-| **Code with no query and nothing folded keeps its plans across the planner's and output settings.** `standard_conforming_strings` counts by its reported value | No such setting is in those plans, as [for a reload](own-work.md#each-change) | 184 discards ahead of a trigger in 25 s, with the first half already in | 8 |
-| **An announced change of tables has no backend scrubbed.** Code discards only if its own footprint has changed | A statement that met it has known of it, or is judged again. A function's change, or any that was not announced, still scrubs all | 0.036 scrubs for an operation | 0.007 |
 | **The check of domains has its OIDs in its text**, for a database's first eight sets | The same query | Planned six times for each backend and path | Once |
 | **A session whose transactions begin with their temporary tables leaves that backend free otherwise** | A preference | 29 of 76 such transactions spoilt another backend, and 52 backends were closed in 25 s | 4 of 52, and 15 |
+
+## Two that were taken back
+
+Both gave wrong answers, which a tester found within the hour. [Their patches](../experiments/kept-plans) are kept, and the figures below still include them.
+
+| Change | Gain | Why it is wrong |
+|---|---|---|
+| Code with no query and nothing folded keeps its plans across the planner's and output settings | 184 discards ahead of a trigger in 25 s fell to 8 | The analysis lists only some of what the planner folds. `coalesce(1/3.0, new.f)::text` was stored with another session's `extra_float_digits` (`trigger_keeps_anothers_output_setting`) |
+| With it, `standard_conforming_strings` counted by its reported value | Counted above | By reading: the report comes only at ReadyForQuery, so a call behind a `SET` in the same Query would be planned under the wrong value |
+| An announced change of tables scrubs no backend, and code discards only if its footprint has changed | 0.036 scrubs for an operation fell to 0.007 | A footprint lacks the names in a body's constants. `pg_relation_size('t')` kept its old table for new sessions (`plan_keeps_a_shadowed_regclass`) |
 
 ## Together
 

@@ -31,7 +31,6 @@ var heldByPlans = []struct{ expression, setting, value string }{
 	{"'a'::bytea::text", "bytea_output", "escape"},
 	{"quote_ident('a')", "quote_all_identifiers", "on"},
 	{"('{null}'::text[])[1] is null", "array_nulls", "off"},
-	{`length('\n')`, "standard_conforming_strings", "off"},
 	{"null = null", "transform_null_equals", "on"},
 	{"(select who from whose)", "search_path", "other, public"},
 	{"whoever()", "search_path", "other, public"},
@@ -150,26 +149,6 @@ func TestSessionsShareThePlansOfOrdinaryCode(t *testing.T) {
 			}
 			client.Close()
 		}
-	}
-}
-
-func TestSessionsShareThePlansOfAPlainTriggerWhateverTheirSettings(t *testing.T) {
-	t.Parallel()
-	_, _, dsn := startSmall(t, 18, 1)
-	pgtest.Exec(t, dsn, `create table t (at timestamptz); create function stamp() returns trigger language plpgsql as 'begin new.at := now(); return new; end';
-		create trigger stamp before insert on t for each row execute function stamp()`)
-	for i := range 4 {
-		client := pgtest.Connect(t, dsn)
-		client.Exec(t, fmt.Sprint("set debug_print_plan = on; set client_min_messages = log; set extra_float_digits = ", i))
-		if i%2 == 1 {
-			client.Exec(t, "set standard_conforming_strings = on")
-		}
-		replies, err := client.Must("Query insert into t default values")
-		testkit.Must(t, err)
-		if plans := strings.Count(fmt.Sprintf("%#v", replies), "{PLANNEDSTMT"); (plans == 1) != (i > 0) {
-			t.Errorf("%d plans were made for session %d", plans, i)
-		}
-		client.Close()
 	}
 }
 

@@ -288,7 +288,6 @@ func (s *Session) noteLate(stmts []effects.Statement) {
 		w.schema.Add(&st)
 	}
 	w.tenure.MissedSight()
-	s.backend.reuse.DoubtPlans()
 	s.note(stmts)
 	s.noteSteering(stmts, nil, false)
 	s.noteRan(stmts, nil)

@@ -52,7 +52,7 @@ func (o *serving) describe(r *reuse.Request) {
 	w, db := o.w, o.class.db
 	(*Session)(o).outlineInto(&r.Txn)
 	r.User, r.Needs, r.Class, r.DB, r.Reloads, r.Refreshes = &o.user, &w.needs, &o.class.reuse, &db.reuse, &db.reloads, db.Refreshes()
-	r.First, r.Server, r.Unreported, r.LoggedIn, r.Surprise = w.first, o, w.sets.Unreported(), o.since, db.Surprise()
+	r.First, r.Server, r.Unreported, r.LoggedIn = w.first, o, w.sets.Unreported(), o.since
 }
 
 func (o *serving) MayOpen() bool      { return !o.LoginFailed(true) && o.class.obstacle() == "" }
@@ -67,15 +67,7 @@ func (o *serving) LoginFailed(replica bool) bool {
 }
 
 func (o *serving) Planning(of reuse.Aspect) uint64 {
-	return (*Session)(o).eagerSettings().Aspects.Of(of, o.told) + o.class.db.config.Changes()<<2
-}
-
-func (o *serving) ChangedSince(st *effects.Statement, v effects.Version) bool {
-	if o.w.query == nil {
-		return true
-	}
-	uses := (*seeker)(o).footprint(o.w.query, o.w.running())
-	return !uses.Covers(st) || uses.ChangedSince(v)
+	return (*Session)(o).eagerSettings().Aspects[of] + o.class.db.config.Changes()<<2
 }
 
 func (o *serving) RunsAsWritten(bind []byte) bool {

@@ -18,7 +18,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (settings.NeedsRights(&s.startup, s.class.db.Analyzer()) || s.w.loginDenials > 0)
 	if b.reuse.BeginTransaction(); soiled {
 		c.Scrubbed()
-		b.reuse.ReviewPlans(r, &b.checks.Checks)
+		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)
 	}
 	discards := b.reuse.Admit(r, &b.checks.Checks, stmts, bind)
 	if s.w.givenAll && !s.class.db.Analyzer().Builtin() { // nothing of the proxy's may run later

@@ -303,9 +303,6 @@ func (r *revision) finish() {
 		if u.ID.kind() == ofFunction && r.old.unit(u.ID) == u {
 			r.revised.functions = append(r.revised.functions, u.Name)
 		}
-		if r.unit(u.ID) == u && u.Name != "" && !u.Sequence && (len(u.Nodes) > 0 || u.Also != 0) {
-			r.revised.leading = append(r.revised.leading, u.Name)
-		}
 		if u.OfRow || u.ID.kind() == ofType && (u.Callable || len(u.Nodes) > 0) || u.ID.kind() == ofRelation && u.node(u.ID.at(actRow)) != nil {
 			r.stamp(anyWord, u)
 		}

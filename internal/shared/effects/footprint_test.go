@@ -161,27 +161,6 @@ func TestAStatementDrawsOnlyOnTheSequencesOfItsFootprint(t *testing.T) {
 	}
 }
 
-func TestOnlyAFunctionOrAnUnannouncedChangeMaySurprise(t *testing.T) {
-	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
-	execute(t, conn, "create table t (n int); create function f() returns trigger language plpgsql as 'begin return new; end'")
-	var f follower
-	f.read(t, conn, Changes{All: true})
-	for _, c := range []struct {
-		ddl, announced string
-		want           bool
-	}{
-		{"create table u (id serial primary key)", "u", false},
-		{"create trigger f before insert on t for each row execute function f()", "t", false},
-		{"create trigger f before insert on u for each row execute function f()", "t", true},
-		{"create or replace function f() returns trigger language plpgsql as 'begin return null; end'", "f", true},
-	} {
-		execute(t, conn, c.ddl)
-		if f.read(t, conn, Changes{All: true}); f.analyzer.MayHaveSurprised(&Changes{Names: []string{c.announced}}) != c.want {
-			t.Errorf("%s, beside a change of %s, may have surprised: %t", c.ddl, c.announced, !c.want)
-		}
-	}
-}
-
 func TestABackendTellsWhereItHasChangedObjects(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")

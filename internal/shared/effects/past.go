@@ -3,7 +3,6 @@ package effects
 import (
 	"hash/maphash"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 type revised struct {
 	names      []string // in order
 	functions  []string // those of them under which a function has been replaced or dropped
-	leading    []string // and those of objects that now set something off, but for sequences
 	everything bool
 }
 
@@ -80,15 +78,6 @@ func (a *Analyzer) Unannounced(announced *Changes) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(a.catalog.revised.functions), func(name string) bool { return isAmong(announced.Names, name) })
-}
-
-// MayHaveSurprised reports whether this change may have had a statement run code without a sign: it has replaced a function,
-// or has gone beyond those changes. Any other statement that met it has held a lock against it, or has known of it.
-func (a *Analyzer) MayHaveSurprised(announced *Changes) bool {
-	r := a.catalog.revised
-	return r.everything || len(r.functions) > 0 || announced.All || slices.ContainsFunc(r.leading, func(name string) bool {
-		return !isAmong(announced.Names, name) && !isAmong(announced.Names, strings.TrimPrefix(name, "_")) // an array's
-	})
 }
 
 // Reaches reports whether one of the names is among those, which are from Reached.

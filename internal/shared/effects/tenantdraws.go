@@ -2,20 +2,14 @@ package effects
 
 import "slices"
 
-// Covers reports whether st is one of the query's statements, and leaves no code to run later, perhaps under another search path.
-func (f *Footprint) Covers(st *Statement) bool {
-	const mostSearched = 64
-	for i := range min(len(f.Statements), mostSearched) {
-		if st == &f.Statements[i] {
-			return st.Kind == Plain && st.Flags&Deferred == 0 && !st.Opens
-		}
-	}
-	return false
-}
-
-// Drawing returns such a statement without the sequences that it has only by other schemas' namesakes, and any other as it is.
+// Drawing returns one of the query's statements without the sequences that it has only by other schemas' namesakes.
+// Any other is returned as it is, and so is one whose code may run later, under another search path.
 func (f *Footprint) Drawing(st *Statement) *Statement {
-	if !f.Covers(st) {
+	own := false
+	for i := range f.Statements {
+		own = own || st == &f.Statements[i]
+	}
+	if !own || st.Kind != Plain || st.Flags&Deferred != 0 || st.Opens {
 		return st
 	}
 	schemas := f.Schemas()

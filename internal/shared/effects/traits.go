@@ -84,9 +84,6 @@ const (
 	HasSteadyRecord
 )
 
-// MayHoldSetting has the traits of code whose plans may differ by the planner's settings, or by those that shape output.
-const MayHoldSetting = FoldsSetting | PlansQuery | Unread | PlansByZone | PlansByMoment | PlansSwitched
-
 // isView also holds for a foreign table.
 func (u *unit) isView() bool {
 	return u.ID.kind() == ofRelation && u.ID.key() >= firstUserOID && u.Storage == 0 && !u.Sequence && !u.Unlogged

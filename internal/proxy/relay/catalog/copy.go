@@ -180,7 +180,7 @@ func (db *Copy) Take(a *effects.Analyzer, c control.Catalog) {
 		db.changes++
 	}
 	if first {
-		db.replicas.Have, db.past, before = db.state(), past{surprise: a.Version()}, nil
+		db.replicas.Have, db.past, before = db.state(), past{}, nil
 	}
 	db.users.Fetched(before, c)
 	db.all.proxy.AskFrontier() // the agent waits to hear the generation quoted

@@ -24,13 +24,9 @@ type past struct {
 	states    []state         // the oldest first
 	forgotten effects.Version // of the last that has been dropped
 	prunedAt  time.Duration
-	surprise  effects.Version // see Surprise
 }
 
 func (p *past) add(a *effects.Analyzer, announced *effects.Changes) {
-	if a.MayHaveSurprised(announced) {
-		p.surprise = a.Version()
-	}
 	if p.states = append(p.states, state{a, a.Unannounced(announced)}); len(p.states) > mostPast {
 		p.forget(p.states[0].Version())
 	}
@@ -41,9 +37,6 @@ func (p *past) forget(upTo effects.Version) {
 		p.forgotten, p.states[0], p.states = p.states[0].Version(), state{}, p.states[1:]
 	}
 }
-
-// Surprise returns the latest version that may have put code where none was seen.
-func (db *Copy) Surprise() effects.Version { return db.past.surprise }
 
 // prunePast drops the states that no statement can have met since it was judged.
 func (db *Copy) prunePast() {

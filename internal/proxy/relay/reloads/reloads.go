@@ -100,9 +100,10 @@ type Heeded []uint32
 // its code's plans at its first run of a shape, and then keep them. Any later run may be the first to take some branch, so code that can fold a setting is asked at each.
 // Code that has only bare expressions and folds nothing, as most triggers do, has the same plans under any settings.
 func (h Heeded) Due(node string, shape uint64, stmts []effects.Statement) (run uint32, due bool) {
+	const mayHoldSetting = effects.FoldsSetting | effects.PlansQuery | effects.Unread | effects.PlansByZone | effects.PlansByMoment | effects.PlansSwitched
 	if !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
 		return st.RunsCode && st.Kind != effects.Prepare && !effects.IsBare(&st) &&
-			(st.Traits&effects.MayHoldSetting != 0 || st.Kind != effects.Plain || st.Unseen || st.Flags&effects.Opaque != 0)
+			(st.Traits&mayHoldSetting != 0 || st.Kind != effects.Plain || st.Unseen || st.Flags&effects.Opaque != 0)
 	}) {
 		return 0, false
 	}

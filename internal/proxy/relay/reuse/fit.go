@@ -66,7 +66,7 @@ func (b *Backend) Fit(r *Request, o Offer) Fitness {
 		return Replace
 	case b.soiledBy != nil && b.soiledBy != u:
 		return Reset
-	case b.use.any && b.use.only != u && b.use.since < r.Surprise:
+	case b.use.any && b.use.only != u && b.use.since != r.Analyzer.Version():
 		return Reset // a change that came through no proxy is found late, and may have put code where none was seen
 	}
 	return Use

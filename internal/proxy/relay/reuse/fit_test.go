@@ -62,17 +62,6 @@ func TestABackendThatKnowsTooManyNamesIsTainted(t *testing.T) {
 	}
 }
 
-func TestOnlyASurpriseHasABackendScrubbed(t *testing.T) {
-	var b Backend
-	r := request(t)
-	b.NoteUse(new(User), r.Analyzer.Version()+1)
-	for later, want := range []Fitness{Use, Use, Reset} {
-		if r.Surprise = r.Analyzer.Version() + effects.Version(later); b.Fit(r, Offer{}) != want {
-			t.Errorf("with a surprise in version %d, the backend is not rated %v", r.Surprise, want)
-		}
-	}
-}
-
 func TestASessionThatBeginsWithItsTemporaryTablesLeavesTheirBackendFree(t *testing.T) {
 	r := request(t)
 	create := r.Analyzer.Analyze([]byte("create temporary table t (n int)"), effects.Lexing{})

@@ -20,8 +20,7 @@ import (
 type Aspect int
 
 const (
-	ofSettings Aspect = iota // those of parsing, and modules'
-	ofPlanner                // and of output
+	ofSettings Aspect = iota // all but those below
 	ofZone
 	ofRole
 	ofMoment
@@ -29,13 +28,12 @@ const (
 )
 
 // shownBy lists the traits of the code whose plans hold each aspect. Any code's hold the first.
-var shownBy = [aspects]effects.Traits{ofPlanner: effects.MayHoldSetting, ofZone: effects.PlansByZone, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
+var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
 
 // codePlans is what a backend's were made under.
 type codePlans struct {
 	under  [aspects]Choice
 	period *reloads.Period
-	since  effects.Version // of the catalog, when the first was made
 
 	schemas schemaUse
 
@@ -82,31 +80,16 @@ func aspectOf(name string, a *effects.Analyzer) (_ Aspect, held bool) {
 	case "search_path", "client_encoding", "synchronous_commit":
 		return 0, false
 	}
-	held = outline.PlanMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
-	if held && !strings.Contains(name, ".") {
-		return ofPlanner, true
-	}
-	return ofSettings, held || outline.AffectsParsing(name)
+	return ofSettings, outline.AffectsParsing(name) || outline.PlanMayHold(name, a) && !strings.HasPrefix(name, "transaction_")
 }
 
 // Aspects identifies the values of settings by each Aspect.
 type Aspects [aspects]uint64
 
-// quoting is set by many drivers to what it is already. So it counts by the value that the server reports.
-const quoting = "standard_conforming_strings"
-
-// Of identifies one of them, for a session that has been told those parameters.
-func (a *Aspects) Of(of Aspect, told *session.Parameters) uint64 {
-	if of == ofSettings && told != nil && told.Get(quoting) != "on" {
-		return a[of] + session.HashPair(quoting, "off")
-	}
-	return a[of]
-}
-
 // HashAspects identifies a session's values of those.
 func HashAspects(settings *session.Settings, a *effects.Analyzer) (hashes Aspects) {
 	for name, value := range settings.All() {
-		if of, held := aspectOf(name, a); held && name != quoting {
+		if of, held := aspectOf(name, a); held {
 			hashes[of] += session.HashPair(name, value)
 		}
 	}
@@ -194,18 +177,12 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		}
 		if unseen || traits&effects.Unread != 0 || st.Flags&effects.Opaque != 0 {
 			traits = ^effects.Traits(0)
-		} else if st.Kind != effects.Plain || st.Unseen {
-			traits |= effects.PlansQuery
 		}
 		if traits&effects.HasSteadyRecord != 0 && (b.temp.exists || effects.AnyOf(stmts, effects.Holds)) {
 			traits |= effects.PlansByMoment
 		}
 		p.judge(checks, r.Refreshes, r.Analyzer.Version())
 		p.ran, p.traits = true, p.traits|traits
-		// The server does not plan again when a name comes to mean something else.
-		if p.since != r.Analyzer.Version() && !p.under[ofSettings].IsFreeFor(r.User) {
-			discards = discards || traits&effects.Unread != 0 || !st.RunsCode || r.Server.ChangedSince(st, p.since)
-		}
 		for of := range aspects {
 			if of != ofSettings && traits&shownBy[of] == 0 {
 				continue
@@ -222,7 +199,7 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 		return false
 	}
 	if discards = discards && !r.Failed && !r.Analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
-		p.under, p.period, p.since = [aspects]Choice{}, r.Reloads.Period(), r.Analyzer.Version()
+		p.under, p.period = [aspects]Choice{}, r.Reloads.Period()
 	}
 	for of, c := range own {
 		if c.hash != 0 {
@@ -245,14 +222,13 @@ func (p *codePlans) suit(r *Request) bool {
 // BeginTransaction comes ahead of a transaction's prelude.
 func (b *Backend) BeginTransaction() { b.plans.begin() }
 
-// DoubtPlans follows a DISCARD PLANS that has not run, or code that has run unforeseen.
+// DoubtPlans follows a DISCARD PLANS that has not run.
 func (b *Backend) DoubtPlans() { b.plans.doubt() }
 
-// ReviewPlans comes ahead of a scrub.
-func (b *Backend) ReviewPlans(r *Request, checks *schemawatch.Checks) {
-	now := r.Analyzer.Version()
-	if p := &b.plans; b.use.since < r.Surprise || b.soiledBy != nil && b.use.since != now || p.unjudged != 0 && p.unjudgedAt != now {
-		p.doubt() // they may be of code that was never seen
+// ReviewPlans comes ahead of a scrub, under that catalog.
+func (b *Backend) ReviewPlans(now effects.Version, checks *schemawatch.Checks) {
+	if p := &b.plans; b.use.since != now || p.unjudged != 0 && p.unjudgedAt != now {
+		p.doubt() // they may be of code that was never seen, or have names that now mean something else
 	} else if b.soiledBy == somebody {
 		p.unjudged, p.unjudgedAt = checks.Next(), now
 	}

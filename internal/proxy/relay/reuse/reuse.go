@@ -104,8 +104,7 @@ type Request struct {
 	DB         *Database
 	Reloads    *reloads.Reloads
 	Refreshes  *schemawatch.Refreshes
-	Surprise   effects.Version // see catalog.Copy.Surprise
-	First      *effects.Query  // with which it begins
+	First      *effects.Query // with which it begins
 	Server     Server
 	LoggedIn   time.Duration // when its session did
 	Unreported bool          // it may have changed a setting that affects parsing since the last ReadyForQuery
@@ -123,8 +122,6 @@ type Server interface {
 	Planning(of Aspect) uint64
 	// RunsAsWritten reports whether the statement at the cursor runs as its text says, and to its end.
 	RunsAsWritten(bind []byte) bool
-	// ChangedSince reports whether an object that a statement may use has changed since that version.
-	ChangedSince(st *effects.Statement, v effects.Version) bool
 	// Computed returns how the names begin that the transaction has computed for settings.
 	Computed() []string
 	// Hides reports whether the statements are lent the names that they must not find.
