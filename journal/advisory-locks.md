@@ -77,10 +77,10 @@ A backend that ends by itself sends a FATAL first. The exceptions are one that h
 So an orderly close with little output and no such word means a kill, after which no lock is ever freed. A relay can close a connection too, so the server must see the proxy's own address and port.
 A reset may follow a lost FATAL, and counts only on the loopback.
 
-The search of the WAL stayed as a second guard behind that proof, and in the drill's `orm` mix it ended most holders: some transaction had nearly always committed under a lock of its own since the last sign of life.
-After an orderly close, such a commit no longer counts. Another session's list of the lock still does, and so does a direct connection's commit. About a third of that mix's busy backends end with a reset, since they have unread input.
-On the loopback that can also be a cut, so for those every such commit counts as before. Logging the keys of transaction-level locks would be exact, but each such transaction would pay for it.
-That leaves the gain unproved under load: on four starved cores, 26 crashes of that mix still ended 13 holders, 12 of them by this search. In earlier runs, 6 of the 7 refusals that we traced had seen no orderly close.
+The search of the WAL stays as a second guard behind that proof, and in the drill's `orm` mix it ends most holders: some transaction had nearly always committed under a lock of its own since the last sign of life.
+We [tried](../experiments/killed-holders) not counting such a commit after an orderly close. Another session's list of the lock still counted, and so did a direct connection's commit. About a third of that mix's busy backends end with a reset, since they have unread input.
+On the loopback that can also be a cut, so for those every such commit counted as before. Logging the keys of transaction-level locks would be exact, but each such transaction would pay for it.
+That change was not kept. It relaxed a guard on mutual exclusion with no test on real servers, and showed no gain: on four starved cores, 26 crashes of that mix still ended 13 holders, 12 of them by this search. In earlier runs, 6 of the 7 refusals that we traced had seen no orderly close.
 
 We also found a fourth way to end without a word: a backend that waits for a lock when its postmaster dies. Its server is ending then, as for one that says so.
 

@@ -18,9 +18,6 @@ type Claim struct {
 
 	// Locks are its session advisory locks. Has nobody else had one of them before its primary ended?
 	Locks []probe.AdvisoryLock `json:",omitempty"`
-	// Killed says that its host closed the connection in order, and it had said nothing. So it has freed none of them, and
-	// only a commit that proves otherwise, or that no proxy has sent, counts against it.
-	Killed bool `json:",omitempty"`
 	// Retaken says that the backend is one of the new primary's, and is asking for them. The agent is to pass them on.
 	Retaken bool `json:",omitempty"`
 
@@ -123,7 +120,6 @@ func (c *Claim) Judge(b Backend, from LSN, events []Event) (refusal string, miss
 		case c.Listens && e.Kind == CommitEvent && e.Assurance&NoNotification == 0:
 			refusal, missed = cmp.Or(refusal, c.lacksCopies(e, forked)), append(missed, e.Notifications...)
 		case c.Listens:
-		case e.Kind == CommitEvent && e.Assurance != 0 && c.Killed:
 		case e.Kind == CommitEvent && e.Assurance&NoUnloggedLock == 0:
 			refusal = "a transaction has committed on a direct connection, or under a lock of its own"
 		case e.Kind == LocksEvent && e.PID != b.PID && (e.Locks == nil || slices.ContainsFunc(e.Locks, c.conflictsWith)):

@@ -32,7 +32,6 @@ type Signs struct {
 	awaited     bool // its epoch is over, but a FATAL that has yet to be read would bear on a claim
 
 	endToEnd, loopback bool // see Connected
-	orderly            bool // see HungUp
 	erred              bool // since it last owed no reply
 	backlog            int  // the bytes that it has sent since it last owed no reply
 
@@ -140,7 +139,7 @@ func (l *Signs) Awaited() bool { return l.awaited }
 // A backend that ends by itself says so first, unless it is blocked in a write. One that is killed frees no lock, and takes its server with it.
 func (l *Signs) HungUp(orderly, open bool) {
 	if heardAll := l.loopback || orderly; heardAll && l.endToEnd && l.backlog < leastBuffered && l.end == endUnknown && (open || l.awaited) {
-		l.end, l.orderly = endedByKill, orderly
+		l.end = endedByKill
 	}
 }
 
@@ -158,7 +157,7 @@ func (l *Signs) MayHaveKeptLocks(unproven bool) bool {
 // Doubt makes a claim for what the backend had. exposedAt is as in route.Frontier.
 func (l *Signs) Doubt(b control.Backend, exposedAt control.LSN, c control.Claim) control.Doubt {
 	c.Since, c.UpTo = control.Position{Epoch: b.Epoch, LSN: l.since}, l.upTo
-	c.NoCalls, c.Killed = exposedAt < l.since, l.end == endedByKill && l.orderly // on one host a reset can also be a cut
+	c.NoCalls = exposedAt < l.since
 	return control.Doubt{Backend: b, Claim: &c}
 }
 

@@ -1,10 +1,6 @@
 package lifesigns
 
-import (
-	"testing"
-
-	"holdfast/internal/shared/control"
-)
+import "testing"
 
 func TestSilenceIsAKillOnlyIfNothingCanHaveBeenLost(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -29,9 +25,6 @@ func TestSilenceIsAKillOnlyIfNothingCanHaveBeenLost(t *testing.T) {
 		}
 		if l.GotError(); l.EndedWithNoError() {
 			t.Errorf("%s: its error is forgotten", name)
-		}
-		if killed := l.Doubt(control.Backend{}, 0, control.Claim{}).Claim.Killed; killed != (c.want && c.orderly) {
-			t.Errorf("%s: its claim says that it was killed: %v", name, killed)
 		}
 	}
 }
