@@ -125,9 +125,19 @@ Like a `uuidv7()` it has the transaction's time kept with it, and is refused beh
 | Lend the shown value to every call in the statement | Only argued. A loop that waits for the clock never ends, and a value that the trigger only passed on would be stored elsewhere as the time |
 | **Lend it only where the one call is `NEW.column := clock_timestamp()`** | That body may do nothing else, no code may write or replace the column, and all rows must show the same value. The lent function fails below the first level of triggers, so a cascade's row cannot get its parent's stamp |
 
+Our first version replayed these wrongly. Each is now a row of `test/commit/stamps_test.go`.
+
+| Trap | What happened | The rule |
+|---|---|---|
+| A trigger stamps, and then returns `OLD` | It was lent the row's old value, and let through an update that it had turned down | Nothing is lent if any body may return `OLD`, or two bodies stamp. A condition may still have skipped the call, so the lent function also fails for a value outside the span from the transaction's time to the present |
+| The statements of one Query share their `statement_timestamp()` | One was kept and the next made anew, seconds later. Two unseen ones differed too, since a replay that keeps values sends them apart | In such a replay only a Query's last statement may keep or store a stamp. The analysis does not tell the two functions apart, so that refuses `clock_timestamp()` too |
+
+A column that rounds can put a true stamp outside that span, which gets 40001.
+
 ## Rows that are read back together
 
 Prisma inserts nested rows without `RETURNING`, and then selects them by their parent. If a query accepts each new row, and has given no more rows than those, it has given just those. The ids are then sorted as they were drawn.
+Random UUIDs go to the rows in the query's order, which may not be theirs, so rows are first matched by their keys. We had that the other way round at first, and failed a query that sorted by its key.
 Up to 8 KiB of such a query's rows are kept, where it was the first row. Matching rows by their given values would also cover a parent that has older rows. It was left out, since a value's output need not be its input.
 
 ## Keeping no more than was seen

@@ -72,6 +72,7 @@ var timedLock = generating{name: "the time of a lock", before: []string{"Query s
 var unforeseen = []string{
 	"a trigger sends some rows elsewhere", "a trigger replaces the value", "its sequence was restarted", "no right to the column",
 	"a trigger replaces its stamp", "a stamp after the update", "a cascade's stamp",
+	"a trigger returns the old row", "a later trigger returns the old row", "only the replay stamps",
 }
 
 // The other tests have a failover meet these same transactions.

@@ -100,6 +100,9 @@ var keeping = []generating{
 	{name: "read back by value", before: []string{"Query insert into doc (v) values ('a')", "Query select * from doc where v = 'a'"}, stored: "Query select * from doc"},
 	{name: "read back together", admin: "create table line (like doc including all)", stored: "Query select * from line order by id", before: []string{
 		"Run insert into line (v) values ($1), ($1) <- a | Sync", "Run select * from line where v in ($1) limit 21 offset $2 <- a 0 | Sync"}},
+	{name: "read back by their keys in another order", admin: "create table part (u uuid default gen_random_uuid(), parent int, v text primary key)",
+		stored: "Query select u, v from part order by v",
+		before: []string{"Query insert into part (parent, v) values (1, 'b'), (1, 'a')", "Query select u, v from part where parent = 1 order by v"}},
 	{name: "an unseen default agrees with now", before: []string{"Query select now()", "Query insert into doc (v) values ('right now')"},
 		after:  []string{"Run insert into doc (v) select $1 <- a | Sync", "Query insert into stamp values ('b', current_timestamp); update doc set at = transaction_timestamp() where v = 'a'"},
 		stored: "Query select distinct at from doc", holds: oneTime},

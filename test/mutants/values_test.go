@@ -59,6 +59,8 @@ var valueRules = []mutation{
 	{"proxy/generated/admit.go", "v.madeStamp || p.makesStamp())", "p.makesStamp())", byStamps + "an_unseen_stamp_came"},
 	{"proxy/generated/admit.go", " || p.makesStamp()):", "):", byStamps + "an_unseen_stamp_beside"},
 	{"shared/effects/stamps.go", ` && replacesField(body, column)`, " && false", byStamps + "a_trigger_replaces"},
+	{"shared/effects/stamps.go", "returnsOld(body) || ", "", byStamps + "a_trigger_returns"},
+	{"proxy/generated/admit.go", "len(p.Query.Statements)-1:", "0:", byStamps + "the_rest_of_its_Query"},
 	{"shared/control/pgservices/clock.go", "pg_trigger_depth() = 1 and ", "", byStamps + "a_cascade"},
 	{"proxy/generated/form.go", " && slices.Equal(cuts, shortest.FindSubmatchIndex(text))", " && shortest != nil", byForms + "a_text_that_can"},
 	{"proxy/generated/form.go", `c.name != "" && lastCalled(fields, c.name) == i`, `c.name != ""`, byForms + "a_key_that_comes"},

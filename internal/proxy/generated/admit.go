@@ -68,6 +68,8 @@ func (v *Values) refusal(p *Plan) replay.Cause {
 		return replay.ValuesReordered
 	case (p.keepsUUID7 || p.keepsStamp) && (v.madeUUID7 || p.rest.Fresh&effects.StoresUUID7 != 0), p.keepsStamp && (v.madeStamp || p.makesStamp()):
 		return replay.ValuesReordered
+	case (p.keepsStamp || p.makesStamp()) && p.At.Statement < len(p.Query.Statements)-1: // the rest of its Query would get another statement_timestamp()
+		return replay.HiddenClock
 	case differs && (unseen || p.rest.Flags&effects.ReadsSequence != 0), len(kept) > 0 && v.lateReads:
 		return replay.HiddenCurrval
 	case p.byLastval && len(p.rest.Sequences) > 0: // that may have been another sequence's

@@ -31,17 +31,20 @@ func (in *insertion) selectedLater(i int, sources []*source) (values []value) {
 		return nil
 	}
 	selections, found := in.selections(append([]string{c.Name}, in.table.Key...)), slices.Clone(sources)
-	if !slices.Contains(sources, nil) {
-		values = in.selectedTogether(c.place, sources[0], selections)
-	}
 	for row, s := range sources {
-		if s == nil || len(values) == len(sources) {
+		if s == nil {
 			continue
 		}
 		if v := in.selected(row, c.place, selections); v != nil {
 			values = append(values, *v)
 		} else if found[row] = nil; s.sequences != nil {
-			return nil
+			values = nil
+			break
+		}
+	}
+	if len(values) < len(sources) && !slices.Contains(sources, nil) { // only a key tells which row has had which UUID, so that comes first
+		if all := in.selectedTogether(c.place, sources[0], selections); all != nil {
+			values, found = all, sources
 		}
 	}
 	if values == nil || in.table.MayReplace(c.Name) || slices.ContainsFunc(in.table.Key, in.table.MayReplace) || in.table.CodeMayChange(in.Query) {

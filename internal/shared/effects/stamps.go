@@ -46,14 +46,14 @@ func (s Scope) StampedColumn(statement []byte) (column string) {
 		if slices.Contains(f.Uses, readsWallClock) {
 			var stamped string
 			stamped, body = cutStamp(body)
-			sure = sure && stamped != "" && (column == "" || column == stamped) && f.onlyComputes()
+			sure = sure && stamped != "" && column == "" && f.onlyComputes()
 			column = stamped
 		}
 		if bodies = append(bodies, body); n.ID.kind() == ofBody || n.ID.kind() == ofFunction {
 			sure = sure && f.Flags&(Writes|unseen) == 0 && !slices.ContainsFunc(f.Uses, nodeID.writesRows)
 		}
 	})
-	if !sure || slices.ContainsFunc(bodies, func(body string) bool { return body != "" && replacesField(body, column) }) {
+	if !sure || slices.ContainsFunc(bodies, func(body string) bool { return returnsOld(body) || body != "" && replacesField(body, column) }) {
 		return ""
 	}
 	return column
@@ -99,7 +99,12 @@ func cutStamp(body string) (column, rest string) {
 	return s.Name(t[3]), rest
 }
 
-// replacesField reports whether a trigger's body may give a column another value.
+// returnsOld reports whether a trigger's body may put the old row back, which it can only do in an UPDATE.
+func returnsOld(body string) bool {
+	return slices.ContainsFunc(returnsRow.FindAllStringSubmatch(body, -1), func(m []string) bool { return strings.EqualFold(m[1], "old") })
+}
+
+// replacesField reports whether a trigger's body may give a column another value, other than by returnsOld.
 func replacesField(body, column string) bool {
 	return assignsField(sqltext.Scanner{Text: []byte(body)}, column) || slices.ContainsFunc(returnsRow.FindAllStringSubmatch(body, -1), func(m []string) bool {
 		return !slices.Contains([]string{"new", "old", "null"}, strings.ToLower(m[1]))

@@ -36,9 +36,10 @@ revoke all on schema SCHEMA from public; grant usage on schema SCHEMA to public;
 )
 
 // createStamp makes a function that gives the real time unless a stamp is lent. now() checks the proof, which covers that too.
+// A first run that skipped the call has shown some other value, so it fails for one that the clock cannot have given the transaction.
 func createStamp(name, volatility string) string {
 	return `create function SCHEMA.` + name + `() returns timestamptz language sql ` + volatility + ` set search_path = pg_catalog, pg_temp as $$
   select case when coalesce(stamp, '') = '' then ` + name + `()
-    when (case when pg_trigger_depth() = 1 and SCHEMA.now() is not null then 'now()' else 'the_kept_time()' end)::regprocedure is not null then stamp::timestamptz end
+    when (case when pg_trigger_depth() = 1 and stamp::timestamptz between SCHEMA.now() and clock_timestamp() then 'now()' else 'the_kept_time()' end)::regprocedure is not null then stamp::timestamptz end
   from split_part(current_setting('SETTING', true), 'MARK', 2) stamp $$;`
 }
