@@ -52,6 +52,8 @@ Both gave wrong answers, which a tester found within the hour. [Their patches](.
 | With it, `standard_conforming_strings` counted by its reported value | Counted above | By reading: the report comes only at ReadyForQuery, so a call behind a `SET` in the same Query would be planned under the wrong value |
 | An announced change of tables scrubs no backend, and code discards only if its footprint has changed | 0.036 scrubs for an operation fell to 0.007 | A footprint lacks the names in a body's constants. `pg_relation_size('t')` kept its old table for new sessions (`plan_keeps_a_shadowed_regclass`) |
 
+The look for a reload rests on the same list of what is folded, so `COALESCE`, `CASE`, `GREATEST` and `LEAST` have joined it. The list is still by hand. A form that it misses keeps its plan across a reload for new sessions, as it does for old ones on any server.
+
 ## Together
 
 The same machine and script with four proxies, 5 s after 8 s: medians and ranges of three alternating runs. "After" also has that day's work on the proxy's thread, the pool and the frontier. No run had an error or a violation.

@@ -41,6 +41,12 @@ func isFolded(node *pg.Node) bool {
 		return allFolded(n.AArrayExpr.Elements)
 	case *pg.Node_MinMaxExpr:
 		return allFolded(n.MinMaxExpr.Args)
+	case *pg.Node_NullTest:
+		return isFolded(n.NullTest.Arg)
+	case *pg.Node_BooleanTest:
+		return isFolded(n.BooleanTest.Arg)
+	case *pg.Node_BoolExpr:
+		return slices.ContainsFunc(n.BoolExpr.Args, isFolded)
 	case *pg.Node_CoalesceExpr:
 		return isFolded(n.CoalesceExpr.Args[0])
 	case *pg.Node_CaseExpr:
@@ -59,6 +65,13 @@ func (w *walker) foldsSetting(node any) bool {
 	case *pg.TypeCast:
 		_, name := w.qualified(n.TypeName.GetNames())
 		return !plainTypes[name] && isFolded(n.Arg) && !n.Arg.GetAConst().GetIsnull()
+	// A choice that the planner makes takes its type from all its branches, and the text does not show that.
+	case *pg.CoalesceExpr:
+		return isFolded(&pg.Node{Node: &pg.Node_CoalesceExpr{CoalesceExpr: n}})
+	case *pg.CaseExpr:
+		return isFolded(&pg.Node{Node: &pg.Node_CaseExpr{CaseExpr: n}})
+	case *pg.MinMaxExpr:
+		return allFolded(n.Args)
 	case *pg.A_Expr:
 		_, name := w.qualified(n.Name)
 		return floatOperators[name] && isFolded(n.Lexpr) && isFolded(n.Rexpr) ||
