@@ -107,4 +107,5 @@ These are open.
 |---|---|---|
 | A switchover beside a busy far region gives 57P03 | About 120 requests in ten switchovers | They took up to 20 s to find a moment with no transaction. Nearly all of the errors were the far proxy's, which was already giving 53300 |
 | A request that starts at its last moment is answered after 10.05 to 10.09 s | 4 requests in one outage | Seven nodes had a majority again 9.35 s into the wait, with cores 80% busy. Those that were still queued at 9.5 s were refused in time. These had started, and took over 0.5 s. Only a refusal from 9 s on, or 08007 for a running write, would cover that. Either turns answers into errors, so neither was built |
+| A keeper that is killed just after it has replaced a worker is not replaced | Once, on commit 8de924ac with seven nodes, at a load average over 100 | The new keeper said "no worker has come to this keeper" 0.9 s after it had taken over, and exited. For a minute each start then got "address already in use", while the worker served on. When that worker was killed, its clients' connections closed. The same run lost one cancel and one small cursor, and was stopped before its record was judged |
 | A far proxy answers or refuses after up to 10.6 s | 15 requests in 11 faults | Some take no lock. Round trips on the link probably do not count as waiting |
