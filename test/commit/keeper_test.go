@@ -86,7 +86,7 @@ func TestWorkerDiesAsACommitChangesItsSession(t *testing.T) {
 		hangUp()
 		messages, _ := counting.cut.Disarm()
 		var attempts []*attempt
-		for after := range messages {
+		for after := range min(messages, slots) { // there are about 60, but a check of the catalog can add to the counted run's
 			attempts = append(attempts, &attempt{shape: setting, direction: pgtest.ToProxy, after: after})
 			defer attempts[after].connect(t, r, after)()
 		}
