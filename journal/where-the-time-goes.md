@@ -97,3 +97,40 @@ The rest are 9,900 from backends to proxies, 5,900 to standbys and 3,500 from th
 ### What that left open
 
 It had no rate that the fleet carries within 100 ms, no run of writes alone, and no direct connections to tell the machines' limit from ours. The same fleet answers those for the final code.
+
+Commit 9240eb58, on other machines of the same sizes, with the same data. Each row is one run. The first primary's host withheld 2 to 4 of its 8 cores in most runs, and those rows have a star.
+
+| Load | Offered a second | Served | Typical; slowest 1%, ms | Refused | The primary's cores: server; agent; WAL senders; tunnel; idle |
+|---|---|---|---|---|---|
+| Plain mix, 240 direct sessions | 20,000 | 18,459 | 198; 5,439 | 0 | 3.8; 0.25; 0.35; 1.8; 1.6 |
+| Plain mix, 40,000 sessions | 12,000 | 12,023 | 22; 73 | 0 | 1.9; 0.6; 0.5; 1.9; 2.5 |
+| | 20,000 | 20,109 | 19; 83 | 0 | 2.0; 0.46; 0.54; 1.9; 2.9 |
+| | 60,000 * | 42,399 | 2,966; 16,066 | 21,577 | 2.9; 0.54; 0.23; 1.4; 0.9 |
+| Writes alone, 396 direct sessions | 30,000 * | 4,259 | 31,443; 33,554 | 0 | 2.1; 0.27; 0.26; 1.1; 1.2 |
+| Writes alone, 40,000 sessions | 30,000 * | 9,586 | 17,904; 25,320 | 440 | 2.4; 0.54; 0.18; 1.2; 0.9 |
+
+So the fleet carries 20,000 within 100 ms, which direct connections to one of its servers did not. A run at 28,000 gave no result, and nor did four others in which a load generator's logins were late.
+
+**What binds** is the primary. At 20,000 its 3,000 writes a second take 670 µs each of its server, and the tunnel takes as much again. With what was idle, that allows about 30,000 of the mix: the limit of these machines, and half of the aim.
+Beyond it the backends queue for the standbys (82 of 310), for light locks (51), for the disk (43) and for their proxies (109). A standby was then over half idle, and a proxy a third or more.
+
+| Load through faults | Longest wait at each, ms | Rescued | Errors |
+|---|---|---|---|
+| Plain mix at 8,400 *, crashes 20 s apart | 1,037, 972, 461; a freeze, 1,871 | 161 of 162 | 41 of 40001 |
+| Plain mix at 9,300 *, from four generators of six | 947, and then a stall of 10,099; 834; 563 | 3,641 of 3,644 | 45 of 40001, and 4,647 of 53300 |
+| Writes alone at 4,800 | 401, 2,740 | None was open | None |
+| Plain mix at 4,200 *, from three generators, crashes 12 s apart | 346, 476, **43,170** with a freeze | 200 of 208 | 67,291 of 57P03, 744 of 53300, 33 of 08007 and 15 of 40001 |
+
+No write was lost or doubled, and no answer was wrong. A crash at 70% of the 20,000 was not achieved, and **0.5 s is missed even below that**.
+
+| Six crashes of the plain mix, ms after each | Half of the 12 proxies | The last |
+|---|---|---|
+| Has heard of the winner | 68 to 417 | 76 to 431 |
+| May send requests | 147 to 517 | 155 to 525 |
+| The replays are over | 225 to 741 | 263 to 749 |
+| Has no backlog | 498 to 1,191 | 601 to 1,365 |
+
+**The stall** began 3 s after a failover that had gone well, and all proxies' writes nearly stood still for 10 s. One statement took 10.1 s, which breaks P7. No log has a cause. The new primary's first checkpoint, or the old one's rewind, is a guess.
+
+**The 43 s** came from crashing primaries faster than they rejoined. That run followed an overload of writes with no checkpoint, so a rewound node replayed for 7 to 30 s. At the third crash two were still replaying, and two standbys had 160 bytes more log than the winner, so they had to wait for a rewind too.
+That left the winner one standby of the three that it needs, and the freeze then took the winner. An election that waited a moment for the longest log would have kept those two. It was not tried.
