@@ -390,3 +390,19 @@ Seven takeovers, four with the old home still writing, had 296,401 acknowledged 
 | The old home's last write, after the link's return | 0.3 to 0.8 s |
 | Old sessions that the new home served | 0 |
 | Requests that could not commit, and got FATAL 08007 in place of 57P01 | 51 in four takeovers. `leaveCluster` takes any end of a transaction for a commit. [Since fixed](bugs/takeover-doubts-a-rollback.md) |
+
+## On the final code
+
+Commit 53629e25, whose product has not changed since, with the five fixes that the runs above led to. Both sizes used seed 20784 on eight cores.
+
+| Nodes | Faults | Acknowledged writes | Lost, doubled, stale or wrong | Other violations |
+|---|---|---|---|---|
+| Three | 32 | 193,608 | 0 | 0 |
+| Seven, while up to 14 other clusters ran on all cores | 30 | 112,638 | 0 | 803: 479 refusals at 8 to 9 s, 312 waits over 10 s, 7 errors at a worker's death and 5 of 08007 with no cause. The checker itself ran up to 4 s late |
+| Seven again, beside a light load | 30 | 134,600 | 0 | 2: writes to hot rows got 57P03 after 10.08 and 10.18 s |
+
+So three nodes pass, and seven do not quite. P7 leaves out a wait for a lock, which those two writes may have had. A record does not show that, so they are not explained.
+A second reader found four of the checker's exceptions looser than the manual: those for 55P03, for a prepare's repeated error, for a listener's 08006, and for a write that is sent with Terminate.
+
+Of the 294 stand-alone cases, 285 passed on that commit beside a heavy load. Seven could not run for want of PostgreSQL 19, a build without libxml, pg_repack or postgres.js.
+`pool_reset_loads_the_primary` failed, and `lock_holder_ping_answered` gave no verdict. Each passed when it was run once more on quieter cores.

@@ -109,3 +109,13 @@ These are open.
 | A request that starts at its last moment is answered after 10.05 to 10.09 s | 4 requests in one outage | Seven nodes had a majority again 9.35 s into the wait, with cores 80% busy. Those that were still queued at 9.5 s were refused in time. These had started, and took over 0.5 s. Only a refusal from 9 s on, or 08007 for a running write, would cover that. Either turns answers into errors, so neither was built |
 | A keeper that is killed just after it has replaced a worker is not replaced | Once, on commit 8de924ac with seven nodes, at a load average over 100 | The new keeper said "no worker has come to this keeper" 0.9 s after it had taken over, and exited. For a minute each start then got "address already in use", while the worker served on. When that worker was killed, its clients' connections closed. The same run lost one cancel and one small cursor, and was stopped before its record was judged |
 | A far proxy answers or refuses after up to 10.6 s | 15 requests in 11 faults | Some take no lock. Round trips on the link probably do not count as waiting |
+
+## From the last runs
+
+| Lead | What is known |
+|---|---|
+| `TestTheBudgetHoldsInPgStatActivity` fails about one run in five at a load of 100 to 170 | It counts 13 backends of 12 when the agents take a starved proxy for gone, or waits in vain for a proxy to want the whole budget. Taking out ad47aa8f did not end either. It was not compared with the earlier release |
+| The `app` mix is a fifth slower than on ea48181 through one proxy core | [Three runs each](../docs/performance.md#an-applications-traffic-beside-direct-connections), whose ranges overlap slightly |
+| A fleet's writes stood still for 10 s, 3 s after a failover | [Once, on separate machines](where-the-time-goes.md#what-that-left-open) |
+| An overloaded `orm` fleet dropped seven sessions and broke P7 once | Its host withheld 23% of the CPU. Holders of advisory locks are the likely seven |
+| An adopted database keeps Patroni's physical slots, which hold WAL | `assess`, `check` and `status` do not name them, and `pg-upgrade` drops them silently. The manual says to drop them |
