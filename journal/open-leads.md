@@ -114,8 +114,9 @@ These are open.
 
 | Lead | What is known |
 |---|---|
-| `TestTheBudgetHoldsInPgStatActivity` fails about one run in five at a load of 100 to 170 | It counts 13 backends of 12 when the agents take a starved proxy for gone, or waits in vain for a proxy to want the whole budget. Taking out ad47aa8f did not end either. It was not compared with the earlier release |
+| `TestTheBudgetHoldsInPgStatActivity` fails about one run in five at a load of 100 to 170 | It counts 13 backends of 12 when the agents take a starved proxy for gone, or waits in vain for a proxy to want the whole budget. Taking out ad47aa8f did not end either. It passed 12 of 12 on an idle machine, and was not compared with the earlier release |
 | The `app` mix is a fifth slower than on ea48181 through one proxy core | [Three runs each](../docs/performance.md#an-applications-traffic-beside-direct-connections), whose ranges overlap slightly. It is no slower than on 10bb769e: 4,806, 2,127 and 2,965 against 4,873, 1,959 and 2,415. That is 1.0 to 1.1 times direct on a calm host, and 0.6 to 0.9 when the host withholds CPU |
 | A fleet's writes stood still for 10 s, 3 s after a failover | [Once, on separate machines](where-the-time-goes.md#what-that-left-open) |
 | An overloaded `orm` fleet dropped seven sessions and broke P7 once | Its host withheld 23% of the CPU. Holders of advisory locks are the likely seven |
 | An adopted database keeps Patroni's physical slots, which hold WAL | `assess`, `check` and `status` do not name them, and `pg-upgrade` drops them silently. The manual says to drop them |
+| The demo can say that no transaction was interrupted, beside two errors of 40001 | Two of four runs on the built-in database, on an idle machine. The report counts only within an outage that it has found, and probably misses one as short as 60 ms |
