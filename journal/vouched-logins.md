@@ -36,13 +36,4 @@ Ten more crashes alternated between a healthy `slapd` and a frozen one, on which
 | libpq 18.6, with the token from `PQsetAuthDataHook` | It logs in, both after asking the proxy for the issuer and scope, and with the issuer's own discovery address. An expired token, another audience and junk get the same 28000 |
 | libpq's built-in device flow, which `psql` would use | Not tried: conda-forge's build lacks `libpq-oauth` |
 
-## The Unix socket
-
-A session outlives its worker because `TCP_INFO` says how many bytes the dead one had read and written. A Unix socket has no such counts.
-
-| Option | |
-|---|---|
-| The worker accepts on it | No hop, but those sessions end with each worker, and the event loop gains a second kind of socket |
-| The keeper relays it to the TCP port | Chosen. The sessions are ordinary ones, and outlive a worker. They cost two more copies, and end with the keeper |
-
-The worker knows such a client by the source address 127.104.102.4, which any user of the host can take. That equals PostgreSQL's default permissions, and rules out `peer`. The hop's cost has not been measured.
+The Unix socket has [a file of its own](unix-socket.md).

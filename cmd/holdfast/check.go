@@ -14,9 +14,9 @@ import (
 	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/proxy"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control/client"
-	"holdfast/internal/shared/login"
 )
 
 func init() {
@@ -102,10 +102,7 @@ func (c *checklist) proxy(f *config.File) {
 	files := config.Contents{}
 	_, clientErr := f.Proxy.TLS.Load(files)
 	_, backendErr := f.Proxy.BackendTLS.Load(files)
-	_, rulesErr := login.ReadRules(f.Proxy.HBA, files.Read)
-	if rulesErr != nil {
-		rulesErr = fmt.Errorf("proxy.hba_file: %w", rulesErr)
-	}
+	_, rulesErr := proxy.ReadRules(&f.Proxy, files)
 	for _, err := range []error{f.ProxySecrets(), clientErr, backendErr, rulesErr} {
 		if errors.Is(err, os.ErrNotExist) && f.IsNode() {
 			c.warn("no proxy can run on this host: %v", err)

@@ -8,7 +8,6 @@ import (
 
 	"holdfast/internal/proxy"
 	"holdfast/internal/proxy/keeper"
-	"holdfast/internal/proxy/unixsocket"
 	"holdfast/internal/shared/config"
 )
 
@@ -60,12 +59,7 @@ func runKeeper(ctx context.Context, path string) error {
 	if err != nil {
 		f = config.Default()
 	}
-	log, stopSocket := f.Logger(), func() {}
-	if socket := f.Proxy.UnixSocket(); socket != "" {
-		stopSocket = unixsocket.Start(socket, f.Proxy.Listen, log)
-	}
-	err = keeper.Run(ctx, path, log)
-	stopSocket()
+	err = keeper.Run(ctx, path, f.Logger())
 	if failed, is := errors.AsType[keeper.StartError](err); is {
 		os.Exit(failed.Status)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"holdfast/internal/proxy/admin"
@@ -17,10 +18,41 @@ import (
 
 var errNoRoom = &wire.Error{Severity: wire.SeverityFatal, Code: "53300", Message: "sorry, too many clients already"}
 
-// accept serves the listener until it is closed.
+// accept takes clients until the TCP listener is closed.
 func (p *Proxy) accept() {
+	listening, end := context.WithCancel(p.life)
+	var local sync.WaitGroup
+	if p.socket != nil {
+		local.Go(func() {
+			if err := p.acceptLocal(listening); err != nil && !errors.Is(err, context.Canceled) {
+				p.log.Error("the Unix socket is not served", "error", err)
+			}
+		})
+	}
+	p.acceptFrom(p.listener)
+	end()
+	local.Wait()
+}
+
+func (p *Proxy) acceptLocal(ctx context.Context) error {
+	file, err := p.socket.Listen(ctx)
+	if err != nil {
+		return err
+	}
+	listener, err := netloop.FileListener(file)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	if p.acceptFrom(listener); p.draining.Load() { // or else a successor has it
+		return p.socket.GiveUp()
+	}
+	return nil
+}
+
+func (p *Proxy) acceptFrom(listener net.Listener) {
 	failed := func(err error) { p.log.Error("cannot accept a connection", "error", err) }
-	if err := p.loop.Serve(p.listener, netloop.Service{Script: p.admit, Failed: failed}); err != nil {
+	if err := p.loop.Serve(listener, netloop.Service{Script: p.admit, Failed: failed}); err != nil {
 		failed(err)
 		p.stop()
 	}
@@ -98,7 +130,12 @@ func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client) error {
 	}
 	p.sessions.Add(1)
 	w := newWarrant(c.Credentials, c.Role.Pass, time.Now())
-	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Profile: c.Role.Profile, Outset: c.Role.Outset, Credentials: w})
+	// A class's backends open on its latest login's credentials, which must stand and fall with those of its other sessions.
+	profile := c.Role.Profile
+	if c.Method != "" {
+		profile += " by " + c.Method
+	}
+	s.Start(link, relay.Identity{User: c.User, Database: c.Database, Alias: c.Alias, Profile: profile, Outset: c.Role.Outset, Credentials: w})
 	return nil
 }
 

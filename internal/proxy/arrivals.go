@@ -43,7 +43,7 @@ type savedLogin struct {
 	Credentials             login.PortableCredentials
 	Pass                    string
 	SnapshotDefault         bool
-	Cluster                 string
+	Cluster, Alias          string
 }
 
 // encodeGob is for values that it can encode. Unlike JSON, it leaves strings as the bytes that they are.
@@ -57,7 +57,7 @@ func encodeGob(value any) []byte {
 
 func encodeLogin(l relay.Login) []byte {
 	w := warrantOf(l.Who)
-	return encodeGob(savedLogin{l.Who.User, l.Who.Database, l.Who.Profile, l.Who.Outset, w.Portable(), w.pass.Load().text, l.SnapshotDefault, l.Cluster})
+	return encodeGob(savedLogin{l.Who.User, l.Who.Database, l.Who.Profile, l.Who.Outset, w.Portable(), w.pass.Load().text, l.SnapshotDefault, l.Cluster, l.Who.Alias})
 }
 
 func (a *arrivals) login(from *checkpoint.Source, cell uint32) (relay.Login, error) {
@@ -72,7 +72,7 @@ func (a *arrivals) login(from *checkpoint.Source, cell uint32) (relay.Login, err
 	if err != nil {
 		return relay.Login{}, err
 	}
-	who := relay.Identity{User: saved.User, Database: saved.Database, Profile: saved.Profile, Outset: saved.Outset}
+	who := relay.Identity{User: saved.User, Database: saved.Database, Alias: saved.Alias, Profile: saved.Profile, Outset: saved.Outset}
 	who.Credentials = newWarrant(saved.Credentials.Credentials(), saved.Pass, time.Time{})
 	a.logins[cell] = relay.Login{Who: who, SnapshotDefault: saved.SnapshotDefault, Cluster: saved.Cluster}
 	return a.logins[cell], nil

@@ -24,6 +24,7 @@ import (
 	"holdfast/internal/proxy/keeper"
 	"holdfast/internal/proxy/netloop"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/unixsocket"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/client"
@@ -45,7 +46,8 @@ type Proxy struct {
 	acceptor   *login.Acceptor
 	admin      *admin.Admin
 	listener   net.Listener
-	http       net.Listener // nil if proxy.http is empty
+	socket     *unixsocket.Socket // nil if proxy.unix_socket_dir is empty
+	http       net.Listener       // nil if proxy.http is empty
 	current    atomic.Pointer[settings]
 	reloading  sync.Mutex
 	computing  sync.Mutex // see world.ComputeLater
@@ -183,6 +185,11 @@ func configure(f *config.File, files config.Contents, path, version string, log 
 }
 
 func (p *Proxy) listen(c *config.Proxy) (err error) {
+	if path := c.UnixSocket(); path != "" {
+		if p.socket, err = unixsocket.Open(path, p.process.Listener, p.listeners); err != nil {
+			return fmt.Errorf("proxy.unix_socket_dir: %w", err)
+		}
+	}
 	if p.listener, err = p.listenOn(c.Listen, c.ReusePort); err != nil {
 		return fmt.Errorf("proxy.listen: %w", err)
 	}

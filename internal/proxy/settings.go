@@ -10,7 +10,6 @@ import (
 	"holdfast/internal/proxy/admin"
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay"
-	"holdfast/internal/proxy/unixsocket"
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/login"
@@ -41,9 +40,9 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 	s := &settings{
 		file: f, contents: files,
 		relay: relay.Config{
-			Proxy:        control.ProxyNumber(p.admin.Name()),
-			AuthorKey:    p.credential.AuthorKey(),
-			Zone:         c.Zone,
+			Proxy:     control.ProxyNumber(p.admin.Name()),
+			AuthorKey: p.credential.AuthorKey(),
+			Zone:      c.Zone, Aliases: c.Aliases,
 			ReplicaReads: c.ReplicaReads, AlwaysDelegates: c.BlockReads, ServesFew: !c.LightReads,
 			RetakeUnprovenLocks: c.RetakeUnprovenLocks, SessionConsistency: c.Consistency == "session",
 			ReplicaWait: c.ReplicaWait.Duration, StackDepth: max(1, c.StackDepth),
@@ -54,7 +53,7 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 		},
 		login: login.Config{
 			Roles: p.admin.Role, Ask: world{p}.askRole, Reveal: p.agents.Reveal, Renew: p.agents.Renew, IsConsole: admin.IsConsole, Denied: admin.Denied,
-			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(), Aliases: c.Aliases, UnixSocket: c.UnixSocketDir != "",
+			Timeout: limits.LoginTimeout.Duration, Secret: p.credential.Salts(), Aliases: c.Aliases,
 		},
 	}
 	for _, q := range c.Quotas {
@@ -76,13 +75,20 @@ func (p *Proxy) load(f *config.File, files config.Contents) (*settings, error) {
 	if s.login.Balancers, err = c.Balancers(); err != nil {
 		return nil, err
 	}
-	if s.login.Rules, err = login.ReadRules(c.HBA, files.Read); err == nil && s.login.UnixSocket {
-		err = s.login.Rules.CheckLocal()
+	s.login.Rules, err = ReadRules(c, files)
+	return s, err
+}
+
+// ReadRules returns the access rules, if a proxy can enforce all that apply to it.
+func ReadRules(c *config.Proxy, files config.Contents) (login.Rules, error) {
+	rules, err := login.ReadRules(c.HBA, files.Read)
+	if err == nil && c.UnixSocketDir != "" {
+		err = rules.CheckLocal()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("proxy.hba_file: %w", err)
 	}
-	return s, nil
+	return rules, nil
 }
 
 // fitFileLimit keeps clients from taking the descriptors that a failover needs.
@@ -93,9 +99,6 @@ func (s *settings) fitFileLimit() error {
 	}
 	files := int(min(limit.Cur, 1<<30))
 	s.sockets = files - min(s.file.Backends+spareFiles, files/2)
-	if s.login.UnixSocket {
-		s.sockets -= 2 * unixsocket.MostClients(files)
-	}
 	s.relay.MaxClients = min(s.relay.MaxClients, s.sockets-loginRoom)
 	return nil
 }

@@ -30,7 +30,8 @@ import (
 // The proxy's rules admit more than the agents' do.
 const vouchedRules = `
 host  all postgres        all scram-sha-256
-host  all /^bearer        all oauth issuer=https://login.example.org scope=openid
+host  all /^bearer        all oauth issuer=ISSUER/.well-known/openid-configuration scope=openid
+host  all /^misdirected   all oauth issuer=https://login.example.org
 host  all /^token         all token
 host  all /^trusted       all trust
 host  all all             all ldap
@@ -90,7 +91,7 @@ func startIssuer(t *testing.T) issuer {
 }
 
 func (i issuer) token(role, audience string, expiry time.Time) string {
-	return oidctest.SignIDToken(i.key, "k", oidc.ES256, fmt.Sprintf(`{"iss": %q, "aud": %q, "exp": %d, "roles": [{}, %q]}`, i.URL, audience, expiry.Unix(), role))
+	return oidctest.SignIDToken(i.key, "k", oidc.ES256, fmt.Sprintf(`{"iss": %q, "aud": %q, "exp": %d, "scp": ["openid"], "roles": [{}, %q]}`, i.URL, audience, expiry.Unix(), role))
 }
 
 func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
@@ -100,7 +101,7 @@ func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
 	directory, secureDirectory, slapd := startDirectory(t, authority.Issue(t, "ldap"), "ann", "reader", "outsider", "ghost")
 	sockets, down := testkit.Dir(t), "ldaps://"+testkit.Addr(testkit.Ports(t, 1))
 	hba := filepath.Join(sockets, "hba.conf")
-	testkit.Must(t, os.WriteFile(hba, []byte(vouchedRules), 0o600))
+	testkit.Must(t, os.WriteFile(hba, []byte(strings.Replace(vouchedRules, "ISSUER", issuer.URL, 1)), 0o600))
 	c := testkit.StartCluster(t, local.Options{Proxies: 1, Configure: func(member string, f *config.File) {
 		f.Proxy.HBA, f.Proxy.UnixSocketDir, f.Proxy.Aliases = hba, sockets, map[string]string{"shop": "app"}
 		ldap := config.LDAP{URLs: []string{directory}, StartTLS: true, CA: authority.CertFile, UserDN: "uid=$username,dc=example"}
@@ -113,7 +114,7 @@ func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
 	owner := testkit.Connect(t, c.DSN(0))
 	run(t, owner, "create role holdfast_ldap", "create role holdfast_oauth", "create role holdfast_trust",
 		"create user ann in role holdfast_ldap", "create user bob password 'secret' in role holdfast_ldap", `create user "a*" in role holdfast_ldap`, "create user outsider superuser in role holdfast_trust",
-		"create user bearer in role holdfast_oauth", "create user token in role holdfast_oauth", "create user token_outsider in role holdfast_ldap",
+		"create user bearer in role holdfast_oauth", "create user misdirected in role holdfast_oauth", "create user token in role holdfast_oauth", "create user token_outsider in role holdfast_ldap",
 		"create user trusted in role holdfast_trust", "create user trusted_nearby in role holdfast_trust", "create user trusted_outsider superuser",
 		"create table visits (who text default current_user)", "grant all on visits to public")
 
@@ -165,6 +166,7 @@ func TestLoginsThatAnAgentVouchesFor(t *testing.T) {
 		refusedAlike("OAuth bearer", user+"_outsider", issuer.token(user+"_outsider", "postgres", later)) // only one of them exists
 	}
 	refusedAlike("OAuth bearer", "token", "")
+	refusedAlike("OAuth bearer", "misdirected", issuer.token("misdirected", "postgres", later))
 	if _, err := logIn("bearer", ""); err == nil || !strings.Contains(err.Error(), "invalid_token") {
 		t.Errorf("a client that has no token got %v", err)
 	}

@@ -12,10 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"github.com/coreos/go-oidc/v3/oidc"
 
 	"holdfast/internal/shared/config"
 	"holdfast/internal/shared/control"
@@ -23,28 +20,35 @@ import (
 )
 
 const (
-	// mostAtOnce bounds the sockets and the work of each method, since the agent also runs failovers.
+	// mostAtOnce bounds the sockets and the work of each directory, since the agent also runs failovers.
 	mostAtOnce = 32
-	patience   = 4 * time.Second
+	// patience is how long a directory may answer nobody, and longestCheck how long it may answer only others.
+	patience     = 4 * time.Second
+	longestCheck = time.Minute
 )
 
 // Judge is an agent's. It is safe for concurrent use.
 type Judge struct {
-	rules    config.Logins
-	log      *slog.Logger
-	turns    map[string]chan struct{}
-	verifier atomic.Pointer[oidc.IDTokenVerifier]
+	rules  config.Logins
+	log    *slog.Logger
+	binds  []*login.Turns // for each LDAP server
+	tokens *login.Turns
+	keys   keyring
 }
 
 // New connects to nothing.
 func New(rules config.Logins, log *slog.Logger) *Judge {
-	return &Judge{rules: rules, log: log, turns: map[string]chan struct{}{
-		login.MethodLDAP: make(chan struct{}, mostAtOnce), login.MethodOAuth: make(chan struct{}, mostAtOnce),
-	}}
+	j := &Judge{rules: rules, log: log, keys: keyring{rules: rules.OAuth, log: log}, tokens: login.NewTurns(mostAtOnce, patience)}
+	for range rules.LDAP.URLs {
+		j.binds = append(j.binds, login.NewTurns(mostAtOnce, patience/time.Duration(len(rules.LDAP.URLs))))
+	}
+	return j
 }
 
 // refusal is a verdict against a client. Any other error means that there is none.
 type refusal struct{ error }
+
+func (refusal) Is(target error) bool { return target == control.ErrUnproven }
 
 func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
 
@@ -66,18 +70,12 @@ func (j *Judge) check(ctx context.Context, user string, claim login.Claim) error
 	if claim.Method == login.MethodTrust {
 		return j.checkAddress(string(claim.Secret))
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, longestCheck)
 	defer cancel()
-	select {
-	case j.turns[claim.Method] <- struct{}{}:
-		defer func() { <-j.turns[claim.Method] }()
-	case <-ctx.Done():
-		return errors.New("too many are being checked")
-	}
 	if claim.Method == login.MethodLDAP {
 		return j.checkPassword(ctx, user, string(claim.Secret))
 	}
-	return j.checkToken(ctx, user, string(claim.Secret))
+	return j.tokens.Take(ctx, func(ctx context.Context) error { return j.checkToken(ctx, user, claim) })
 }
 
 func (j *Judge) checkAddress(client string) error {

@@ -9,23 +9,20 @@ import (
 	"net"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/go-ldap/ldap/v3"
 
 	"holdfast/internal/shared/config"
 )
 
-// checkPassword asks the servers in turn, until one gives a verdict. Each has an equal part of the time.
+// checkPassword asks the servers in turn, until one gives a verdict. Each has an equal part of the patience.
 func (j *Judge) checkPassword(ctx context.Context, user, password string) (failures error) {
 	urls := j.rules.LDAP.URLs
 	if len(urls) == 0 {
 		return refuse("agent.logins.ldap has no urls")
 	}
-	for _, server := range urls {
-		one, cancel := context.WithTimeout(ctx, patience/time.Duration(len(urls)))
-		err := bind(one, &j.rules.LDAP, server, user, password)
-		cancel()
+	for i, server := range urls {
+		err := j.binds[i].Take(ctx, func(ctx context.Context) error { return bind(ctx, &j.rules.LDAP, server, user, password) })
 		if _, refused := errors.AsType[refusal](err); refused || err == nil {
 			return err
 		}
@@ -40,9 +37,7 @@ func bind(ctx context.Context, c *config.LDAP, server, user, password string) er
 	if err != nil {
 		return err
 	}
-	// The deadline is the socket's own, and so also holds for a handshake.
-	deadline, _ := ctx.Deadline()
-	conn, err := dial(ctx, address, secure, deadline)
+	conn, err := dial(ctx, address, secure)
 	if err != nil {
 		return err
 	}
@@ -65,18 +60,19 @@ func bind(ctx context.Context, c *config.LDAP, server, user, password string) er
 	return err
 }
 
-func dial(ctx context.Context, address *url.URL, secure *tls.Config, deadline time.Time) (*ldap.Conn, error) {
+// dial returns a connection that ends with ctx.
+func dial(ctx context.Context, address *url.URL, secure *tls.Config) (*ldap.Conn, error) {
 	port := cmp.Or(address.Port(), map[string]string{"ldap": ldap.DefaultLdapPort, "ldaps": ldap.DefaultLdapsPort}[address.Scheme])
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(address.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
-	_ = socket.SetDeadline(deadline) // a broken connection fails its first write
+	plain := socket
+	context.AfterFunc(ctx, func() { plain.Close() })
 	if address.Scheme == "ldaps" {
 		socket = tls.Client(socket, secure)
 	}
 	conn := ldap.NewConn(socket, address.Scheme == "ldaps")
-	conn.SetTimeout(time.Until(deadline))
 	conn.Start()
 	return conn, nil
 }
@@ -88,8 +84,7 @@ func search(conn *ldap.Conn, c *config.LDAP, user string) (name string, err erro
 			return "", fmt.Errorf("bind as bind_dn: %w", err)
 		}
 	}
-	filter := strings.ReplaceAll(cmp.Or(c.Filter, "(uid="+config.UserName+")"), config.UserName, ldap.EscapeFilter(user))
-	found, err := conn.Search(&ldap.SearchRequest{BaseDN: c.BaseDN, Scope: ldap.ScopeWholeSubtree, SizeLimit: 2, Filter: filter, Attributes: []string{"1.1"}})
+	found, err := conn.Search(&ldap.SearchRequest{BaseDN: c.BaseDN, Scope: ldap.ScopeWholeSubtree, SizeLimit: 2, Filter: c.FilterFor(user), Attributes: []string{"1.1"}})
 	switch {
 	case ldap.IsErrorWithCode(err, ldap.LDAPResultSizeLimitExceeded), err == nil && len(found.Entries) != 1:
 		return "", refuse("the search finds no entry, or several")

@@ -3,25 +3,37 @@ package directory
 import (
 	"cmp"
 	"context"
-	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+
+	"holdfast/internal/shared/login"
 )
 
-// checkToken takes a JWT that the issuer has signed for the audience, that has not expired, and whose claim names the role.
-func (j *Judge) checkToken(ctx context.Context, user, text string) error {
-	c := &j.rules.OAuth
+// algorithms are all that use a public key. An issuer's description lists only those of its ID tokens.
+var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
+
+// discovery is what a rule may add to an issuer, to name its description.
+var discovery = regexp.MustCompile(`/\.well-known/[^/]+`)
+
+// checkToken takes a JWT that the issuer has signed for the audience and the rule's scope, that has not expired, and whose claim names the role.
+func (j *Judge) checkToken(ctx context.Context, user string, claim login.Claim) error {
+	c, text := &j.rules.OAuth, string(claim.Secret)
 	if c.Issuer == "" {
 		return refuse("agent.logins.oauth has no issuer")
 	}
-	verifier, err := j.discover(ctx)
+	if wanted := discovery.ReplaceAllString(claim.Issuer, ""); wanted != "" && strings.TrimSuffix(wanted, "/") != strings.TrimSuffix(c.Issuer, "/") {
+		return refuse("the rule's issuer %.200q is not that of agent.logins.oauth", wanted)
+	}
+	keys, err := j.keys.toJudge(ctx, text)
 	if err != nil {
 		return err
 	}
-	token, err := verifier.Verify(ctx, text)
+	token, err := oidc.NewVerifier(c.Issuer, keys, &oidc.Config{ClientID: c.Audience, SupportedSigningAlgs: algorithms}).Verify(ctx, text)
 	if err != nil {
-		return cmp.Or(ctx.Err(), refuse("%.200s", err))
+		return refuse("%.200s", err)
 	}
 	var claims map[string]any
 	if err := token.Claims(&claims); err != nil {
@@ -31,24 +43,17 @@ func (j *Judge) checkToken(ctx context.Context, user, text string) error {
 	if roles, _ := claims[name].([]any); claims[name] != user && !slices.Contains(roles, any(user)) {
 		return refuse("the token's claim %q does not name the role", name)
 	}
+	for scope := range strings.FieldsSeq(claim.Scope) {
+		if !grants(claims["scope"], scope) && !grants(claims["scp"], scope) {
+			return refuse("the token lacks the scope %.200q", scope)
+		}
+	}
 	return nil
 }
 
-// discover reads the issuer's description until that has once succeeded. The verifier keeps its keys, and fetches them again for one that it lacks.
-func (j *Judge) discover(ctx context.Context) (*oidc.IDTokenVerifier, error) {
-	if known := j.verifier.Load(); known != nil {
-		return known, nil
-	}
-	c := &j.rules.OAuth
-	secure, err := clientTLS(c.CA, "")
-	if err != nil {
-		return nil, err
-	}
-	client := &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: secure, Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
-	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, client), c.Issuer)
-	if err != nil {
-		return nil, err
-	}
-	j.verifier.CompareAndSwap(nil, provider.Verifier(&oidc.Config{ClientID: c.Audience}))
-	return j.verifier.Load(), nil
+// grants takes a claim that lists scopes, as an array or with spaces between them.
+func grants(claim any, scope string) bool {
+	list, _ := claim.([]any)
+	text, _ := claim.(string)
+	return slices.Contains(list, any(scope)) || slices.Contains(strings.Fields(text), scope)
 }

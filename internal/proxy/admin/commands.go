@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -59,6 +60,7 @@ func (a *Admin) commands(log *slog.Logger) []console.Command {
 // checkDatabase catches a misspelt name. One that cannot be looked up passes,
 // since these commands must work without a primary.
 func (a *Admin) checkDatabase(ctx context.Context, database string) error {
+	database = cmp.Or(a.settings.Load().Proxy.Aliases[database], database)
 	s, err := a.snapshot(ctx)
 	if err != nil || database == "" || slices.ContainsFunc(s.Pools, func(p oversight.PoolInfo) bool { return p.Database == database }) {
 		return err

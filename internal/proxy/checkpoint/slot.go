@@ -27,6 +27,7 @@ type cell struct {
 	// intake is where the latest read from the socket went. Its length is zero until the call has returned.
 	intakeAt, intakeSum, intakeLen uint32
 	running                        uint32
+	tally                          uint32 // where that is, or zero
 }
 
 func cellAt(memory []byte, at uint32) *cell { return (*cell)(unsafe.Pointer(&memory[at])) }
@@ -45,6 +46,7 @@ type Slot struct {
 	at      uint32
 	changed bool // see Changed
 	record  block
+	tally   block
 	tapes   [tapes]tape
 	shares  []*shared
 }
@@ -65,6 +67,19 @@ func (a *Arena) NewSlot() *Slot {
 	}
 	clear(a.bytes(b))
 	return &Slot{arena: a, cell: cellAt(a.memory, b.at), at: b.at}
+}
+
+// TallySize is the length of a slot's tally.
+const TallySize = 256
+
+// NewTally gives the slot zeroed memory that a successor finds as it was last written, with no Commit. It is nil if there is no room.
+func (s *Slot) NewTally() []byte {
+	if s.tally = s.arena.allocate(TallySize); s.tally.size == 0 {
+		return nil
+	}
+	clear(s.arena.bytes(s.tally))
+	s.cell.tally = s.tally.at
+	return s.arena.bytes(s.tally)
 }
 
 // Cell is what Source.Read takes.
@@ -240,7 +255,8 @@ func (s *Slot) empty() {
 func (s *Slot) Close() {
 	if s.empty(); s.at != 0 {
 		s.arena.retire(block{s.at, smallestBlock})
-		s.at = 0
+		s.arena.retire(s.tally)
+		s.at, s.tally = 0, block{}
 	}
 }
 

@@ -131,5 +131,13 @@ func (s *Saved) Intake(n uint64) ([]byte, error) {
 	return bytes.Clone(s.memory[at:][:n]), nil // the process died as the call returned
 }
 
+// Tally returns the memory of Slot.NewTally, or nil.
+func (s *Saved) Tally() []byte {
+	if at := s.cell.tally; at != 0 && s.holds(at, TallySize) {
+		return bytes.Clone(s.memory[at:][:TallySize])
+	}
+	return nil
+}
+
 // Take empties the slot, so that nobody can start from it a second time.
 func (s *Saved) Take() { s.cell.record.Store(0) }

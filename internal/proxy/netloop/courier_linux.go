@@ -51,7 +51,7 @@ func (e *epoll) sendAside(conns, taken []*Conn) []*Conn {
 	}
 	parcels := make([]parcel, 0, len(conns)) // not reused, since the courier may come to them at any time
 	for _, c := range conns {
-		if k, own := c.link.(*epollLink); own && c.hasPlainOutput() {
+		if k, own := c.link.(*epollLink); own && c.hasPlainOutput() && c.tally() == nil {
 			parcels = append(parcels, parcel{fd: k.fd, p: c.out.Bytes()})
 			k.parcel, taken = &parcels[len(parcels)-1], append(taken, c)
 			k.favour()

@@ -262,7 +262,7 @@ func (k *epollLink) receive() {
 			return // the socket is ready again in the next turn
 		}
 	}
-	n, errno := transfer(unix.SYS_RECVFROM, k.fd, input, 0)
+	n, errno := k.read(input)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 	case errno == 0 && n > 0:
@@ -284,7 +284,7 @@ func (k *epollLink) send(p []byte) (int, error) {
 		k.parcel = nil
 		n, errno = aside.result()
 	} else {
-		n, errno = transfer(unix.SYS_SENDTO, k.fd, p, unix.MSG_NOSIGNAL)
+		n, errno = k.write(p)
 		k.favour()
 	}
 	if errno == unix.EAGAIN || errno == unix.EINTR {

@@ -63,6 +63,7 @@ type kept struct {
 	read, written uint64 // the second includes what the slot holds for the socket
 	stored        int    // the length of that
 	counted       bool   // the kernel counts them too
+	tally         *tally // where it does, for a Unix socket
 	registered    bool   // with the keeper
 	listed        bool   // in unregistered
 }
@@ -96,13 +97,22 @@ func (c *Conn) Keep() *checkpoint.Slot {
 	if k.slot == nil {
 		return nil
 	}
-	k.read, k.written, err = kernelCounts(link.descriptor())
-	if k.counted = err == nil; c.kept != nil {
+	if k.read, k.written, err = kernelCounts(link.descriptor()); err != nil && isUnix(link.descriptor()) {
+		k.tally = tallyIn(k.slot.NewTally())
+	}
+	if k.counted = err == nil || k.tally != nil; c.kept != nil {
 		c.kept.slot.Close()
 	}
 	c.kept = k
 	c.touch()
 	return k.slot
+}
+
+func (c *Conn) tally() *tally {
+	if c.kept == nil {
+		return nil
+	}
+	return c.kept.tally
 }
 
 // Bound reports whether the connection's state cannot leave this process.
@@ -282,6 +292,9 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 		return in, err
 	}
 	hasRead, hasWritten, err := kernelCounts(fd)
+	if t := tallyIn(saved.Tally()); t != nil {
+		hasRead, hasWritten, err = t.in.total(read), t.out.total(written), nil
+	}
 	switch {
 	case errors.Is(err, errReset):
 		in.reset, in.inputVoid = true, in.inputVoid || !counted || !in.findPlaceAfterReset(read)

@@ -3,7 +3,9 @@ package netloop
 import (
 	"errors"
 	"net"
+	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,6 +47,40 @@ func kernelCounts(fd int) (read, written uint64, err error) {
 		before = after
 	}
 	return 0, 0, err
+}
+
+func isUnix(fd int) bool {
+	domain, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && domain == unix.AF_UNIX
+}
+
+// run makes the call, which is recvmmsg or sendmmsg.
+func (c *call) run(number uintptr, fd int, p []byte, flags uintptr) unix.Errno {
+	c.iov, c.iovLen, c.base, c.length = uintptr(unsafe.Pointer(&c.base)), 1, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))
+	_, _, errno := unix.RawSyscall6(number, uintptr(fd), uintptr(unsafe.Pointer(c)), 1, flags, 0, 0)
+	runtime.KeepAlive(p)
+	return errno
+}
+
+func (k *epollLink) read(p []byte) (int, unix.Errno) {
+	t := k.conn.tally()
+	if t == nil {
+		return transfer(unix.SYS_RECVFROM, k.fd, p, 0)
+	}
+	errno := t.in.run(unix.SYS_RECVMMSG, k.fd, p, 0)
+	if errno == unix.ECONNRESET { // this call reports that ahead of the input that is left, and only once
+		k.failed, errno = true, t.in.run(unix.SYS_RECVMMSG, k.fd, p, 0)
+	}
+	return t.in.settle(), errno
+}
+
+func (k *epollLink) write(p []byte) (int, unix.Errno) {
+	t := k.conn.tally()
+	if t == nil {
+		return transfer(unix.SYS_SENDTO, k.fd, p, unix.MSG_NOSIGNAL)
+	}
+	errno := t.out.run(unix.SYS_SENDMMSG, k.fd, p, unix.MSG_NOSIGNAL)
+	return t.out.settle(), errno
 }
 
 // readBeforeReset is the first of kernelCounts for a socket that has been reset. Only its pending error

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -34,10 +35,31 @@ func (c *copier) Checkpoint(record []byte) []byte         { return append(record
 
 // The process dies after a read and after a send, each before it has made a note of it.
 func TestASuccessorGoesByTheKernelsCounts(t *testing.T) {
-	listener, err := Listen("127.0.0.1:0")
-	testkit.Must(t, err)
+	t.Run("tcp", func(t *testing.T) {
+		listener, err := Listen("127.0.0.1:0")
+		testkit.Must(t, err)
+		succeedOn(t, listener, func(c *Conn, call uintptr, p []byte) unix.Errno {
+			_, errno := transfer(map[uintptr]uintptr{unix.SYS_RECVMMSG: unix.SYS_RECVFROM, unix.SYS_SENDMMSG: unix.SYS_SENDTO}[call], c.link.(keepable).descriptor(), p, 0)
+			return errno
+		})
+	})
+	t.Run("unix", func(t *testing.T) {
+		listener, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
+		testkit.Must(t, err)
+		succeedOn(t, newListener(listener), func(c *Conn, call uintptr, p []byte) unix.Errno {
+			half := &c.tally().in
+			if call == unix.SYS_SENDMMSG {
+				half = &c.tally().out
+			}
+			return half.run(call, c.link.(keepable).descriptor(), p, 0)
+		})
+	})
+}
+
+// bareCall reads or sends as the loop would, and makes no note of it.
+func succeedOn(t *testing.T, listener net.Listener, bareCall func(c *Conn, call uintptr, p []byte) unix.Errno) {
 	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
+	client, err := net.Dial(listener.Addr().Network(), listener.Addr().String())
 	testkit.Must(t, err)
 	defer client.Close()
 	testkit.Must(t, client.SetDeadline(time.Now().Add(testkit.Patience)))
@@ -50,16 +72,19 @@ func TestASuccessorGoesByTheKernelsCounts(t *testing.T) {
 	dying.KeepIn(checkpoint.NewArena(memory, func([]byte) {}), first)
 	c, err := dying.Adopt(accepted, first)
 	testkit.Must(t, err)
-	slot, fd := c.Keep(), c.link.(keepable).descriptor()
+	slot := c.Keep()
 	c.Write([]byte("sent, unsent"))
 	dying.checkpoint()
-	_, err = unix.Write(fd, []byte("sent, "))
-	testkit.Must(t, err)
+	if errno := bareCall(c, unix.SYS_SENDMMSG, []byte("sent, ")); errno != 0 {
+		t.Fatal(errno)
+	}
 	_, err = client.Write([]byte("read, unread"))
 	testkit.Must(t, err)
 	testkit.Eventually(t, "the input to come", func() error {
-		_, err := unix.Read(fd, slot.Intake(len("read, ")))
-		return err
+		if errno := bareCall(c, unix.SYS_RECVMMSG, slot.Intake(len("read, "))); errno != 0 {
+			return errno
+		}
+		return nil
 	})
 	c.link.close(false)
 	dying.driver.close()

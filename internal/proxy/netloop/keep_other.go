@@ -15,4 +15,6 @@ func readBeforeReset(int) (read uint64, known bool) { return 0, false }
 
 func inputCame(int, uint64) time.Time { return time.Time{} }
 
+func isUnix(int) bool { return false }
+
 func hasInput(int) bool { return false }

@@ -85,7 +85,7 @@ func (k *epollListener) accept() {
 			k.fail(err)
 			return
 		}
-		c.converse(net.TCPAddrFromAddrPort(peer), k.service.Script)
+		c.converse(peer, k.service.Script)
 	}
 }
 
@@ -103,7 +103,7 @@ func (k *epollListener) fail(err error) {
 }
 
 // acceptRaw skips the scheduler's bookkeeping, which wakes the runtime's monitor thread.
-func acceptRaw(listener int) (fd int, peer netip.AddrPort, err error) {
+func acceptRaw(listener int) (fd int, peer net.Addr, err error) {
 	var v6 unix.RawSockaddrInet6
 	size := uint32(unix.SizeofSockaddrInet6)
 	n, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(listener), uintptr(unsafe.Pointer(&v6)), uintptr(unsafe.Pointer(&size)),
@@ -111,9 +111,12 @@ func acceptRaw(listener int) (fd int, peer netip.AddrPort, err error) {
 	if errno != 0 {
 		return 0, peer, errno
 	}
+	if v6.Family == unix.AF_UNIX {
+		return int(n), &net.UnixAddr{Net: "unix", Name: "[local]"}, nil
+	}
 	addr := netip.AddrFrom16(v6.Addr)
 	if v6.Family == unix.AF_INET {
 		addr = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&v6)).Addr)
 	}
-	return int(n), netip.AddrPortFrom(addr, binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, v6.Port))), nil
+	return int(n), net.TCPAddrFromAddrPort(netip.AddrPortFrom(addr, binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, v6.Port)))), nil
 }

@@ -29,7 +29,7 @@ func (w *work) busy() bool { return w.started && !w.replica || w.history.Recover
 func (r *Relay) Busy(database string) int {
 	n := 0
 	for _, s := range r.active {
-		if s.w.busy() && (database == "" || database == s.class.Database) {
+		if s.w.busy() && (database == "" || r.cfg.Database(database) == s.class.Database) {
 			n++
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Session) rehearse() {
 }
 
 // ResetForecast forgets the counts of a database, or with "" of all.
-func (r *Relay) ResetForecast(database string) { r.forecast.Reset(database) }
+func (r *Relay) ResetForecast(database string) { r.forecast.Reset(r.cfg.Database(database)) }
 
 // foreseeChanges comes at the end of a transaction.
 func (s *Session) foreseeChanges() {

@@ -42,12 +42,14 @@ func (r *Relay) BarPauses() bool { return r.orders.BarPauses() }
 func (r *Relay) AllowPauses() { r.orders.AllowPauses() }
 
 // Paused reports whether a database, or with "" every one, is paused.
-func (r *Relay) Paused(database string) bool { return r.orders.Paused(database) }
+func (r *Relay) Paused(database string) bool {
+	return r.orders.Paused(r.cfg.Database(database), &r.cfg)
+}
 
 // Resume undoes Pause. With "" it undoes every one.
 func (r *Relay) Resume(database string) {
 	r.tick()
-	r.orders.Resume(database)
+	r.orders.Resume(database, &r.cfg)
 	r.openGate()
 }
 
@@ -57,13 +59,20 @@ func (r *Relay) Kill(database string) int {
 	r.tick()
 	n := 0
 	for _, s := range r.sessions {
-		if s.hub != nil || database != "" && s.class.Database != database {
+		if s.hub != nil || database != "" && s.class.Database != r.cfg.Database(database) {
 			continue
 		}
 		n++
 		s.terminated()
 	}
 	return n
+}
+
+// followAliases ends the session if the name by which it came now leads to another database, where the application's other writes go.
+func (s *Session) followAliases() {
+	if !s.closed && s.hub == nil && s.r.cfg.Database(s.class.Asked()) != s.class.Database {
+		s.terminated()
+	}
 }
 
 // dismiss ends a session, after it has had the answer to anything that may have taken effect.

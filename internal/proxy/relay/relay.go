@@ -222,8 +222,13 @@ func (r *Relay) tick() { r.now = r.world.Now() }
 
 // Reconfigure changes the settings for all work from now on.
 func (r *Relay) Reconfigure(cfg Config) {
+	r.tick()
 	r.cfg = cfg
 	r.applyQuotas()
+	for _, s := range r.sessions {
+		s.followAliases()
+	}
+	r.openGate() // a pause may have moved with its alias
 }
 
 // SetView tells the relay how the cluster stands.
@@ -275,7 +280,7 @@ func (r *Relay) serving() bool { return r.frontier.Live(r.now) }
 func (r *Relay) holding(db *database) bool { return r.view.Draining || r.isPaused(db) }
 
 func (r *Relay) isPaused(db *database) bool {
-	return r.orders.Paused(db.Name())
+	return r.orders.Paused(db.Name(), &r.cfg)
 }
 
 // openGate lets everyone who waits for a primary look again.

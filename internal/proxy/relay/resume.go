@@ -139,6 +139,7 @@ func (s *Session) replyInherited(h *takeover.Heir) {
 	s.endJournal()
 	w.clock.EndWait()
 	s.wake()
+	s.followAliases()
 }
 
 // keepInheritedNames is keepMade.
@@ -161,7 +162,9 @@ func (s *Session) restartInherited(h *takeover.Heir) {
 		w.clock.Answered()
 		h.NothingToRun()
 	}
-	s.wake()
+	if s.followAliases(); !s.closed { // an upgrade reads them again
+		s.wake()
+	}
 }
 
 // refusesInherited fails the next message that could run or parse something, if there is a refusal for it, and reports whether it has.

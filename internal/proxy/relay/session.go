@@ -121,6 +121,7 @@ func (s *Session) Start(link Link, who Identity) {
 	default:
 		s.activate()
 		s.wake()
+		s.followAliases() // they may have changed during the login
 	}
 }
 

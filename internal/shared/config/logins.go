@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"net/netip"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/go-ldap/ldap/v3"
 )
 
 // UserName stands for the role's name in LDAP's UserDN and Filter, as in PostgreSQL's ldapsearchfilter.
@@ -31,6 +34,15 @@ type LDAP struct {
 	Filter       string   `toml:"search_filter,omitempty"`
 	BindDN       string   `toml:"bind_dn,omitempty"`
 	BindPassword Secret   `toml:"bind_password,omitempty"`
+}
+
+// FilterFor returns the filter that finds a user. As in PostgreSQL, Filter needs no outer parentheses.
+func (l *LDAP) FilterFor(user string) string {
+	filter := strings.TrimSpace(cmp.Or(l.Filter, "uid="+UserName))
+	if !strings.HasPrefix(filter, "(") {
+		filter = "(" + filter + ")"
+	}
+	return strings.ReplaceAll(filter, UserName, ldap.EscapeFilter(user))
 }
 
 // OAuth says which tokens are accepted.
@@ -81,9 +93,9 @@ func (c *checker) logins(f *File) {
 		c.require(!chained || target == alias, "proxy.aliases."+alias, "%q is an alias itself", target)
 	}
 	if path := f.Proxy.UnixSocket(); path != "" {
-		host, port, _ := net.SplitHostPort(f.Proxy.Listen)
+		_, port, _ := net.SplitHostPort(f.Proxy.Listen)
 		c.require(len(path) < 108, "proxy.unix_socket_dir", "is too long for the path of a socket")
-		c.require(port != "0" && (!strings.Contains(host, ":") || host == "::"), "proxy.unix_socket_dir", "needs a proxy.listen that takes IPv4 on a fixed port")
+		c.require(port != "0", "proxy.unix_socket_dir", "needs a proxy.listen with a fixed port")
 	}
 }
 
@@ -102,4 +114,6 @@ func (c *checker) ldap(table string, l *LDAP) {
 	// Without the name, one person's password would do for every role.
 	c.require(l.UserDN == "" || strings.Contains(l.UserDN, UserName), table+"user_dn", "must have %s", UserName)
 	c.require(l.Filter == "" || strings.Contains(l.Filter, UserName), table+"search_filter", "must have %s", UserName)
+	_, err := ldap.CompileFilter(l.FilterFor("user"))
+	c.require(err == nil, table+"search_filter", "%v", err)
 }

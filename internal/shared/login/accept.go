@@ -44,6 +44,7 @@ const (
 	codeNoSuchDatabase       = "3D000"
 	codeNoPrivilege          = "42501"
 	codeSyntax               = "42601"
+	codeUndefinedObject      = "42704"
 	codeCanceled             = "57014"
 	codeCannotConnectNow     = "57P03"
 )
@@ -61,8 +62,6 @@ type Config struct {
 	Balancers []netip.Prefix
 	// Aliases has the database that each of its names leads to.
 	Aliases map[string]string
-	// UnixSocket says that connections from UnixLoopback are local ones.
-	UnixSocket bool
 	// Roles looks a user up, waiting until ctx ends if it must. A *wire.Error
 	// goes to the client as it is, and any other error as 57P03.
 	Roles func(ctx context.Context, user, database string) (control.Role, error)
@@ -87,6 +86,10 @@ type Config struct {
 type Client struct {
 	Conn           net.Conn // from tlsrecord.Accept if the client chose TLS
 	User, Database string
+	// Alias is the name by which it has asked for the database, if that is another.
+	Alias string
+	// Method is how it has logged in, unless that was by its password.
+	Method string
 	// Settings have lower-case names and are in the order in which PostgreSQL
 	// applies them, so a later one wins.
 	Settings    []Setting
@@ -106,13 +109,14 @@ type Acceptor struct {
 	slots    chan struct{} // see transport
 	revealed sync.Map      // verifiers, by their stand-ins
 	refusals pace
-	claims   map[string]chan struct{} // see mostClaims
+	claims   map[string]*Turns // see mostClaims
 }
 
 // policy is a Config made ready for use.
 type policy struct {
 	Config
-	binding []byte // for SCRAM-SHA-256-PLUS; nil if the certificate allows none
+	binding   []byte              // for SCRAM-SHA-256-PLUS; nil if the certificate allows none
+	aliasesOf map[string][]string // by database
 }
 
 // NewAcceptor returns an Acceptor that follows c.
@@ -125,7 +129,10 @@ func NewAcceptor(c Config) *Acceptor {
 
 // Reload applies c to the logins that start after it.
 func (a *Acceptor) Reload(c Config) {
-	p := &policy{Config: c}
+	p := &policy{Config: c, aliasesOf: map[string][]string{}}
+	for alias, database := range c.Aliases {
+		p.aliasesOf[database] = append(p.aliasesOf[database], alias)
+	}
 	p.Timeout = cmp.Or(c.Timeout, defaultTimeout)
 	p.Secret = cmp.Or(c.Secret, a.fallback)
 	if c.Rules == nil {
@@ -194,7 +201,7 @@ type attempt struct {
 	ctx      context.Context // bounds the calls to agents
 	revealed *sync.Map
 	refusals *pace
-	claims   map[string]chan struct{}
+	claims   map[string]*Turns
 	slots    chan struct{}
 	role     func(user, database string) (control.Role, error)
 
@@ -241,6 +248,9 @@ func (l *attempt) run() error {
 	if err != nil {
 		return err
 	}
+	if l.client.Credentials.ByCertificate() {
+		l.client.Method = rule.method
+	}
 	// As in PostgreSQL, what follows is revealed only to the authenticated.
 	l.out = appendAuth(l.out, authOK, nil)
 	if err := l.authorize(); err != nil {
@@ -251,18 +261,19 @@ func (l *attempt) run() error {
 		return err
 	}
 	l.client.Settings = append(settings, l.client.Settings...)
+	if i := slices.IndexFunc(l.client.Settings, isOfLogin); i >= 0 {
+		return fatal(codeUndefinedObject, `unrecognized configuration parameter "%s"`, l.client.Settings[i].Name)
+	}
 	l.warnOfPassword(rule)
 	return l.flush()
 }
 
 func (l *attempt) chooseRule() (*Rule, error) {
-	who := applicant{user: l.client.User, database: l.client.Database, secure: l.secure != nil, addr: addressOf(l.conn.RemoteAddr())}
-	if l.isLocal(l.conn.RemoteAddr()) {
-		who.local, who.addr = true, netip.Addr{}
+	c, peer := &l.client, l.conn.RemoteAddr()
+	if target := l.Aliases[c.Database]; target != "" && target != c.Database {
+		c.Alias, c.Database = c.Database, target
 	}
-	if target := l.Aliases[who.database]; target != "" {
-		who.alias, who.database, l.client.Database = who.database, target, target
-	}
+	who := applicant{user: c.User, database: c.Database, aliases: l.aliasesOf[c.Database], secure: l.secure != nil, addr: addressOf(peer), local: isLocal(peer)}
 	rule, err := l.Rules.match(who, func() ([]string, error) {
 		err := l.lookUp()
 		return l.client.Role.MemberOf, err
@@ -280,7 +291,7 @@ func (l *attempt) chooseRule() (*Rule, error) {
 	if who.secure {
 		encryption = "SSL encryption"
 	}
-	return nil, fatal(codeInvalidAuthorization, `%s for host "%s", user "%s", database "%s", %s`, verdict, host, who.user, cmp.Or(who.alias, who.database), encryption)
+	return nil, fatal(codeInvalidAuthorization, `%s for host "%s", user "%s", database "%s", %s`, verdict, host, who.user, cmp.Or(c.Alias, c.Database), encryption)
 }
 
 func (l *attempt) lookUp() error {

@@ -28,13 +28,10 @@ func addressOf(peer net.Addr) netip.Addr {
 	return netip.Addr{}
 }
 
-// UnixLoopback is the address from which a proxy relays its Unix socket to itself.
-var UnixLoopback = netip.AddrFrom4([4]byte{127, 104, 102, 4})
-
-func (p *policy) isLocal(peer net.Addr) bool { return p.UnixSocket && addressOf(peer) == UnixLoopback }
+func isLocal(peer net.Addr) bool { return peer.Network() == "unix" }
 
 func (p *policy) isBalancer(peer net.Addr) bool {
-	return !p.isLocal(peer) && slices.ContainsFunc(p.Balancers, func(network netip.Prefix) bool { return network.Contains(addressOf(peer)) })
+	return slices.ContainsFunc(p.Balancers, func(network netip.Prefix) bool { return network.Contains(addressOf(peer)) })
 }
 
 // beginsProxyHeader takes a connection's first startupHeaderSize bytes.

@@ -50,8 +50,10 @@ type Door struct {
 // Standing is a role at one moment.
 type Standing struct {
 	Name     string
-	Verifier string   // empty if no password is accepted
-	Groups   []string // those of CertifiedGroups of which it is a member
+	Verifier string // empty if no password is accepted
+	// Groups are those of CertifiedGroups of which pg_hba.conf takes it for a member. Granted leaves
+	// out any that it reaches only by administering a role, as that role's creator does.
+	Groups, Granted []string
 }
 
 // knock and entry travel as gob, since names and settings are in no known encoding.
@@ -201,7 +203,7 @@ func (w *Warden) admit(ctx context.Context, k knock) (role uint32, name string, 
 		err = shut("the settings must not say who logs in, or how")
 	case now.Name == "":
 		err = shut("the role has been dropped")
-	case len(k.Proof.Signed) > 0 && !slices.Contains(now.Groups, group), byCertificate && len(now.Groups) == 0:
+	case len(k.Proof.Signed) > 0 && !slices.Contains(now.Granted, group), byCertificate && len(now.Groups) == 0:
 		err = shut("the role is not a member of " + group)
 	case !byCertificate && now.Verifier == p.Verifier:
 		err = shut("the password has not changed, so the server's own rules decide")
@@ -209,9 +211,10 @@ func (w *Warden) admit(ctx context.Context, k knock) (role uint32, name string, 
 	return p.RoleOID, now.Name, err
 }
 
-// isOfLogin matters because a server takes the last of two parameters with one name.
+// isOfLogin reports whether a startup packet would take a setting for something else. A server takes the last of two
+// parameters with one name, and an empty name for the packet's end.
 func isOfLogin(s Setting) bool {
-	return s.Name == "user" || s.Name == "database" || s.Name == "replication"
+	return slices.Contains([]string{"user", "database", "replication", "options", ""}, s.Name)
 }
 
 const hintUnanswerable = "The server's pg_hba.conf must fit the user's stored password."

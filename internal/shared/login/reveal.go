@@ -46,17 +46,21 @@ func (l *attempt) reveal(proof control.Proof) error {
 }
 
 func (l *attempt) askAgent(call func(context.Context, control.Proof) (string, error), proof control.Proof) (answer string, err error) {
-	ask := func() {
+	l.aside(func() {
 		ctx, cancel := context.WithTimeout(l.ctx, lookupLimit)
 		defer cancel()
 		answer, err = call(ctx, proof)
-	}
-	if shared := l.transport.shared; shared != nil {
-		shared.Aside(ask)
-	} else {
-		ask()
-	}
+	})
 	return answer, err
+}
+
+// aside runs f where it may block.
+func (l *attempt) aside(f func()) {
+	if shared := l.transport.shared; shared != nil {
+		shared.Aside(f)
+	} else {
+		f()
+	}
 }
 
 // md5Salt is the agent's choice if the agent is to judge the answer.

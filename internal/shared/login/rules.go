@@ -57,8 +57,8 @@ type applicant struct {
 	user, database string
 	addr           netip.Addr
 	secure         bool
-	alias          string // the name by which it has asked for the database, if that is another
-	local          bool   // it is on the Unix socket
+	aliases        []string // all that lead to the database, whichever name it has asked by
+	local          bool     // it is on the Unix socket
 }
 
 // match returns the first rule for who, or nil. It asks for the user's roles
@@ -79,7 +79,7 @@ func (rules Rules) match(who applicant, memberOf func() ([]string, error)) (*Rul
 		case t.is("samerole"), t.is("samegroup"):
 			return member(who.database)
 		}
-		return !t.is("replication") && (t.names(who.database) || who.alias != "" && t.names(who.alias))
+		return !t.is("replication") && (t.names(who.database) || slices.ContainsFunc(who.aliases, t.names))
 	}
 	user := func(t token) bool {
 		if role, ok := strings.CutPrefix(t.text, "+"); ok && !t.quoted {

@@ -38,6 +38,8 @@ func CertifiedRule() string {
 type Claim struct {
 	Method string
 	Secret []byte // a password or a token. For MethodTrust, its IP address or LocalClient
+	// Issuer and Scope are what the rule asks of a token.
+	Issuer, Scope string `json:",omitempty"`
 }
 
 // LocalClient stands for the address of one on the Unix socket.
@@ -55,10 +57,10 @@ func (r *Rule) isVouched() bool { return titles[r.method] != "" }
 
 // askClaim takes the client's secret, and has an agent judge it. Whatever is wrong, the refusal is the same.
 func (l *attempt) askClaim(rule *Rule) (err error) {
-	claim, secret := Claim{Method: rule.method}, ""
+	claim, secret := Claim{Method: rule.method, Issuer: rule.issuer, Scope: rule.scope}, ""
 	switch rule.method {
 	case MethodTrust:
-		if secret = addressOf(l.conn.RemoteAddr()).String(); l.isLocal(l.conn.RemoteAddr()) {
+		if secret = addressOf(l.conn.RemoteAddr()).String(); isLocal(l.conn.RemoteAddr()) {
 			secret = LocalClient
 		}
 	case MethodOAuth:
@@ -78,7 +80,7 @@ func (l *attempt) askClaim(rule *Rule) (err error) {
 	}
 	claim.Secret = []byte(secret)
 	text, _ := json.Marshal(signed{Claim: &claim}) // no field can fail
-	l.vouchedPass, err = l.askAgent(l.inTurn(l.claims[claim.Method]), control.Proof{Pass: l.client.Role.Pass, Signed: text})
+	l.vouchedPass, err = l.askInTurn(l.claims[claim.Method], control.Proof{Pass: l.client.Role.Pass, Signed: text})
 	switch l.vouchedRole = l.client.Role.Outset.RoleOID; {
 	case errors.Is(err, control.ErrUnproven):
 		l.guessed = true
@@ -94,24 +96,24 @@ func (l *attempt) askClaim(rule *Rule) (err error) {
 	return nil
 }
 
-// inTurn returns a Renew that first waits for one of the turns.
-func (l *attempt) inTurn(turns chan struct{}) func(context.Context, control.Proof) (string, error) {
-	return func(ctx context.Context, proof control.Proof) (string, error) {
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-			return l.Renew(ctx, proof)
-		case <-ctx.Done():
-			return "", control.ErrNoDirectory
-		}
-	}
+// askInTurn has the agent judge a Claim. It waits for as long as the login may take, while the agent answers others.
+func (l *attempt) askInTurn(turns *Turns, proof control.Proof) (pass string, err error) {
+	l.aside(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, l.Timeout)
+		defer cancel()
+		err = turns.Take(ctx, func(ctx context.Context) (err error) {
+			pass, err = l.Renew(ctx, proof)
+			return err
+		})
+	})
+	return pass, err
 }
 
 // claimTurns has a queue for each method, so that a slow directory holds up no token.
-func claimTurns() map[string]chan struct{} {
-	turns := map[string]chan struct{}{}
+func claimTurns() map[string]*Turns {
+	turns := map[string]*Turns{}
 	for method := range groupOf {
-		turns[method] = make(chan struct{}, mostClaims)
+		turns[method] = NewTurns(mostClaims, lookupLimit)
 	}
 	return turns
 }
@@ -175,10 +177,10 @@ func (d *Door) checkClaim(claim *Claim, p *pass) error {
 	if err != nil {
 		return errors.Join(control.ErrNotServing, err)
 	}
-	if err := d.Judge(ctx, p.User, *claim); err != nil {
+	if err := d.Judge(context.Background(), p.User, *claim); err != nil {
 		return err
 	}
-	if !slices.Contains(now.Groups, group) {
+	if !slices.Contains(now.Granted, group) {
 		d.Log.Info("login refused", "user", p.User, "reason", "no member of "+group+" has that name")
 		return control.ErrUnproven
 	}

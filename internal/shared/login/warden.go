@@ -2,6 +2,7 @@ package login
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -56,7 +57,7 @@ func NewWarden(identity *control.Identity, door *Door) *Warden {
 // Conceal implements server.Warden. The stand-in has the verifier's kind and salt, which
 // any client is told, and changes when it does.
 func (w *Warden) Conceal(user string, role *control.Role) {
-	p := pass{User: user, RoleOID: role.Outset.RoleOID, Challenge: randomBytes(challengeSize), Since: w.now().Unix()}
+	p := pass{User: presentName(user, role), RoleOID: role.Outset.RoleOID, Challenge: randomBytes(challengeSize), Since: w.now().Unix()}
 	if !role.Expired {
 		p.Verifier = role.Password
 	}
@@ -71,6 +72,14 @@ func (w *Warden) Conceal(user string, role *control.Role) {
 	default:
 		role.Password = ""
 	}
+}
+
+// presentName is the name that a secret must be good for. A lookup by OID finds a role under any other, and a long name is cut.
+func presentName(asked string, role *control.Role) string {
+	if len(asked) > maxNameSize {
+		asked = ""
+	}
+	return cmp.Or(role.Outset.Renamed, asked)
 }
 
 func (w *Warden) seal(p pass) string {

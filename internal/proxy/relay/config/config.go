@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"time"
 
 	"holdfast/internal/proxy/pool"
@@ -30,6 +31,8 @@ type Config struct {
 	Hold         time.Duration // the longest wait for a primary
 	QueueTimeout time.Duration // the longest wait for a backend
 
+	Aliases map[string]string // the database that each leads to
+
 	Quotas pool.Rules // a session has the first that matches
 
 	MaxClients        int
@@ -41,6 +44,9 @@ type Config struct {
 	MaxJournals       int // for all together
 	MaxMemory         int
 }
+
+// Database returns the one that a name leads to.
+func (c *Config) Database(name string) string { return cmp.Or(c.Aliases[name], name) }
 
 // JournalCaps bounds the input that is kept for replays.
 func (c *Config) JournalCaps() replay.Caps {

@@ -1,6 +1,7 @@
 package login
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,9 @@ import (
 // Identity is who a backend logs in as.
 type Identity struct {
 	User, Database string
-	// Profile changes when the server's defaults for them do.
+	// Alias is the name by which the client has asked for the database, if that is another.
+	Alias string
+	// Profile changes when the server's defaults for them do, and with the method of the login.
 	Profile string
 	Outset  control.Outset // as of the client's login
 	// Credentials are only handed back to the World.
@@ -24,10 +27,13 @@ type Identity struct {
 }
 
 // Key tells a class from all others.
-type Key struct{ user, database, profile string }
+type Key struct{ user, database, alias, profile string }
 
 // Key is that of its class.
-func (who *Identity) Key() Key { return Key{who.User, who.Database, who.Profile} }
+func (who *Identity) Key() Key { return Key{who.User, who.Database, who.Alias, who.Profile} }
+
+// Asked returns the name that the client has given for the database.
+func (who *Identity) Asked() string { return cmp.Or(who.Alias, who.Database) }
 
 // Joined notes that it stands for a class from now on.
 func (who *Identity) Joined() { who.member = true }

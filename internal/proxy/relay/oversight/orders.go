@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"holdfast/internal/proxy/relay/config"
 	"holdfast/internal/shared/control"
 )
 
@@ -22,7 +23,7 @@ type Outcome struct {
 
 // Standing is the orders that are in force.
 type Standing struct {
-	paused       map[string]bool // by database; "" is all of them
+	paused       map[string]bool // by the name that was given, which an alias may take to another database meanwhile; "" is all
 	pausesBarred bool
 	draining     bool
 	drainBelow   uint64 // see Drain
@@ -36,16 +37,22 @@ func (s *Standing) Pause(database string) {
 	s.paused[database] = true
 }
 
-// Resume undoes Pause. With "" it undoes every one.
-func (s *Standing) Resume(database string) {
-	if delete(s.paused, database); database == "" {
-		clear(s.paused)
-	}
+// Resume undoes Pause, by whichever of the database's names. With "" it undoes every one.
+func (s *Standing) Resume(name string, cfg *config.Config) {
+	maps.DeleteFunc(s.paused, func(given string, _ bool) bool { return name == "" || cfg.Database(given) == cfg.Database(name) })
 }
 
-// Paused reports whether a database, or with "" every one, is paused.
-func (s *Standing) Paused(database string) bool {
-	return len(s.paused) > 0 && (s.paused[""] || s.paused[database])
+// Paused reports whether a database, or with "" every one, is paused. It takes the real name.
+func (s *Standing) Paused(database string, cfg *config.Config) bool {
+	if len(s.paused) == 0 {
+		return false
+	}
+	for given := range s.paused {
+		if given == "" || cfg.Database(given) == database {
+			return true
+		}
+	}
+	return false
 }
 
 // Pauses lists what Pause has been given, in order.

@@ -9,15 +9,17 @@ import (
 	"holdfast/internal/shared/login"
 )
 
-// standingQuery does without pg_has_role, to which a superuser is a member of every role.
-const standingQuery = `select rolname::text, case when rolvaliduntil < now() then '' else coalesce(rolpassword, '') end,
-  array(with recursive above(oid) as (select r.oid union select roleid from pg_auth_members join above on member = above.oid)
-    select g.rolname::text from above join pg_authid g using (oid) where g.rolname = any($2::name[]))
-from pg_authid r where oid = $1`
+// standingQuery does without pg_has_role, to which a superuser is a member of every role. PostgreSQL 15 lacks the two options.
+const standingQuery = `with recursive above(oid, granted) as (select $1::oid, true union
+  select roleid, granted and not to_jsonb(m) @> '{"inherit_option": false, "set_option": false}' from pg_auth_members m join above on member = above.oid),
+groups as (select rolname::text, granted from above join pg_authid using (oid) where rolname = any($2::name[]))
+select rolname::text, case when rolvaliduntil < now() then '' else coalesce(rolpassword, '') end,
+  array(select rolname from groups), array(select rolname from groups where granted)
+from pg_authid where oid = $1`
 
 // Standing is login.Door's. It works on a standby too.
 func (s *Services) Standing(ctx context.Context, role uint32) (now login.Standing, err error) {
-	err = s.general.QueryRow(ctx, standingQuery, role, login.CertifiedGroups).Scan(&now.Name, &now.Verifier, &now.Groups)
+	err = s.general.QueryRow(ctx, standingQuery, role, login.CertifiedGroups).Scan(&now.Name, &now.Verifier, &now.Groups, &now.Granted)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = nil
 	}

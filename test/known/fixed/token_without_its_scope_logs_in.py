@@ -1,0 +1,93 @@
+"""A rule's scope is what a token must have been granted, as in PostgreSQL 18's pg_hba.conf.
+
+Steps: the rule is `oauth issuer=... scope=database`. The issuer signs two tokens for ann and the audience: one with that scope, and one for which
+she has allowed only `profile`. With CONTROL=1 the second is not tried.
+Expected: the first logs in, and the second is refused.
+Before the fix: both log in, and so does a token with no scope at all.
+Cause: askBearer (internal/shared/login/vouch.go) uses the scope only in its hint to clients. The Claim does not carry it, so checkToken (internal/agent/directory/token.go) cannot look.
+"""
+
+import base64
+import http.server
+import json
+import os
+import socket
+import struct
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from lib import SPARE_PORT, background, case, message, need, shell
+
+URL = f"http://127.0.0.1:{SPARE_PORT}"
+FOLDER = tempfile.TemporaryDirectory(prefix="holdfast-issuer-")
+
+
+def encoded(data):
+    return base64.urlsafe_b64encode(data if isinstance(data, bytes) else json.dumps(data).encode()).decode().rstrip("=")
+
+
+def make_key(name, algorithm="RS256"):
+    """Returns the public half, as a key set has it."""
+    modulus = shell(f"cd {FOLDER.name} && openssl genrsa -out {name} 2048 && openssl rsa -in {name} -noout -modulus").strip().partition("=")[2]
+    return {"kty": "RSA", "use": "sig", "kid": name, "alg": algorithm, "n": encoded(bytes.fromhex(modulus)), "e": "AQAB"}
+
+
+def token(key, **claims):
+    claims = {"iss": URL, "aud": "postgres", "sub": "ann", "iat": int(time.time()), "exp": int(time.time()) + 600, **claims}
+    text = encoded({"alg": key["alg"], "typ": "at+jwt", "kid": key["kid"]}) + "." + encoded(claims)
+    padding = ["-sigopt", "rsa_padding_mode:pss", "-sigopt", "rsa_pss_saltlen:32"] if key["alg"] == "PS256" else []
+    return text + "." + encoded(subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", f"{FOLDER.name}/{key['kid']}", *padding], input=text.encode()))
+
+
+class Issuer(http.server.BaseHTTPRequestHandler):
+    keys = []
+
+    def do_GET(self):
+        about = {"issuer": URL, "jwks_uri": f"{URL}/keys", "id_token_signing_alg_values_supported": ["RS256"]}
+        self.send_response(200)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Cache-Control", "max-age=5")
+        self.end_headers()
+        self.wfile.write(json.dumps({"keys": Issuer.keys} if self.path == "/keys" else about).encode())
+
+    def log_message(self, *_):
+        pass
+
+
+def begin(db):
+    db.cleanup.callback(FOLDER.cleanup)
+    background(http.server.ThreadingHTTPServer(("127.0.0.1", SPARE_PORT), Issuer).serve_forever)
+    db.setup("CREATE ROLE holdfast_oauth", "CREATE USER ann IN ROLE holdfast_oauth")
+
+
+def log_in(db, secret):
+    """Returns the SQLSTATE of a refusal, or None."""
+    proxy = db.login()
+    with socket.create_connection((proxy["host"], int(proxy["port"])), timeout=20) as line, line.makefile("rb") as replies:
+        start = struct.pack("!i", 3 << 16) + b"user\0ann\0database\0app\0\0"
+        line.sendall(struct.pack("!i", len(start) + 4) + start)
+        while True:
+            kind, size = struct.unpack("!ci", replies.read(5))
+            body = replies.read(size - 4)
+            if kind in b"EZ":
+                return next((field[1:].decode() for field in body.split(b"\0") if kind == b"E" and field[:1] == b"C"), None)
+            if kind == b"R" and body[:4] != bytes(4):
+                first = f"n,,\1auth=Bearer {secret}\1\1".encode()
+                line.sendall(message(b"p", b"OAUTHBEARER\0" + struct.pack("!i", len(first)) + first if body[3] == 10 else b"\1"))
+
+
+def steps(db):
+    begin(db)
+    key = make_key("key")
+    Issuer.keys = [key]
+    need(log_in(db, token(key, scope="profile database")) is None, "a token with the scope was refused")
+    lacking = {} if os.environ.get("CONTROL") else {"only the scope profile": token(key, scope="profile"), "no scope": token(key)}
+    admitted = [what for what, text in lacking.items() if log_in(db, text) is None]
+    assert not admitted, f"the rule asks for the scope database, and admits a token with {', and one with '.join(admitted)}"
+
+
+RULES = Path(FOLDER.name, "hba.conf")
+RULES.write_text(f"host all ann all oauth issuer={URL} scope=database\nhost all all all scram-sha-256\n")
+case(steps, replicas=0, settings={"[agent.logins.oauth]\nissuer": URL, "audience": "postgres", "[proxy]\nhba_file": str(RULES)})
