@@ -40,6 +40,7 @@ type Backend struct {
 	servedAt            time.Duration // when a request last ended on it
 	exempt              bool          // see SetExempt
 	leaving             bool          // its waiter is making way for another line
+	trying              bool          // it runs a request that has made way
 	shunned             int           // requests that have left it unused since
 	unsuitedTo          uint64        // the number of the latest picky request that it has been found not to suit
 }
@@ -121,7 +122,9 @@ func (s *Scheduler) Enter(b *Backend, state State, now time.Duration) {
 	case b.State == Idle:
 		l.idle, b.leaving = without(l.idle, b), false
 	case b.State == Busy:
-		b.Hold(nil, now)
+		if b.Hold(nil, now); b.trying {
+			b.trying, l.tries = false, l.tries+2
+		}
 		b.Node.limit.running = without(b.Node.limit.running, b)
 		s.window.running, b.load = without(s.window.running, b), 0
 	}

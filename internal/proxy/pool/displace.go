@@ -14,6 +14,8 @@ const (
 	starvedAfter = 2 * Stall
 	// restsFor is how long one that has made way leaves the last backend idle. A request that has been passed is as patient.
 	restsFor = time.Second
+	// triesFor is how long one that runs again keeps the next in the queue, so that others get most of the backends that are freed.
+	triesFor = 3 * starvedAfter
 	// mostDisplaced is how many make way at once. Each cancel costs the agent a login.
 	mostDisplaced = 8
 )
@@ -62,6 +64,7 @@ func (s *Scheduler) Displace(q FindWaiters, waiting int, able []*Backend, now ti
 		for _, b := range able {
 			if n > 0 && len(chosen) < most && may(b) && !slices.Contains(chosen, b) {
 				chosen, b.leaving, n = append(chosen, b), leaves, n-1
+				b.trying, b.Line.tries = false, 0
 			}
 		}
 		return n
@@ -104,10 +107,11 @@ func (s *Scheduler) starved(l *Line) (n int) {
 	return n
 }
 
-// triesAgain reports whether a request that has made way goes ahead of the next, which may be nil. It does only once nobody waits for a lock.
+// triesAgain reports whether a request that has made way goes ahead of the next, which may be nil.
+// While others wait for locks, so may it again. Then they go one at a time, and two more for each that gets through.
 func (s *Scheduler) triesAgain(r, next *Request, last bool) bool {
 	rests := last && s.facts.Now-r.queuedAt < restsFor
-	return (next == nil || next.Place > r.Place && !s.WaitsForLocks()) && !rests && !s.hoards(r, last)
+	return (next == nil || next.Place > r.Place && (!s.WaitsForLocks() || r.Line.tries > 0 || s.facts.Now >= r.Line.nextTryAt)) && !rests && !s.hoards(r, last)
 }
 
 // closeLeaving closes a backend whose waiter has made way for another line.

@@ -102,3 +102,20 @@ func TestTheSpareServesOnlyThoseWhoEndWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestThoseWhoMadeWayRunAgainWhileOthersStillWaitForLocks(t *testing.T) {
+	g := newLockRig(8, 4, false)
+	var again []*Request
+	for range 10 {
+		again = append(again, g.ask(g.class, Request{Displaced: true}))
+	}
+	g.run(2*restsFor, func() {
+		g.waitersSeenUntil = g.facts.Now + restsFor
+		for g.class.Primary.normal.len() < 20 {
+			g.ask(g.class, Request{})
+		}
+	})
+	if i := slices.IndexFunc(again, func(r *Request) bool { return r.Backend == nil }); i >= 0 {
+		t.Errorf("request %d has not run again", i)
+	}
+}

@@ -60,6 +60,6 @@
 // # Those who wait for locks
 //
 //  14. Displacing. When a queue stands still or the share is overdrawn, the youngest waiters that can start over go back to the queue,
-//     where they let others go first (displace.go).
+//     from which they try again one at a time while locks are waited for (displace.go).
 //  15. The spare. A request that may end a wait, and gets no other, has one backend beyond the share (spare.go).
 package pool

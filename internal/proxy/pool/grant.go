@@ -26,7 +26,7 @@ func (s *Scheduler) grant(l *Line) Decision {
 	}
 	last := len(l.idle) == 1
 	if r := s.inTurn(l, last); r != nil && r.Picky { // it has been displaced, and now goes back among its like
-		r.Cancel().Displaced = false
+		r.Cancel().Displaced, l.nextTryAt = false, s.facts.Now+starvedAfter
 		s.Enqueue(r, s.facts.Now)
 	} else if r != nil && !s.heldBack(r, last) && !s.overQuota(r) && !s.awaitsWindow(r) {
 		if b := s.pick(r); b != nil {
@@ -44,7 +44,7 @@ func (s *Scheduler) inTurn(l *Line, last bool) *Request {
 		l.passed.push(r.Cancel())
 	}
 	if older := l.passed.first(); older != nil && (r == nil || older.Place <= r.Place) && !s.hoards(older, last) {
-		return older
+		r = older
 	}
 	if again := l.displaced.first(); again != nil && s.triesAgain(again, r, last) {
 		return again
@@ -126,6 +126,9 @@ func (s *Scheduler) seat(r *Request, b *Backend) *Request {
 	}
 	if b.lastShape, b.usedUp = r.Shape, r.usesUp(); r.Shape != nil {
 		r.Shape.discards = max(0, r.Shape.discards-1)
+	}
+	if r.Displaced {
+		b.trying, r.Line.tries, r.Line.nextTryAt = true, max(0, r.Line.tries-1), now+triesFor
 	}
 	b.Hold(r.Shape, now)
 	s.countAgainstLimit(r, b)

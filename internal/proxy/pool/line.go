@@ -85,6 +85,8 @@ type Line struct {
 	extraLogins int // allowed beyond the least
 	dialedAt    time.Duration
 	grantedAt   time.Duration
+	tries       int // see triesAgain
+	nextTryAt   time.Duration
 	takingUntil time.Duration // it has lately been given another line's backend, and would soon take back any that it gave up
 }
 

@@ -37,6 +37,9 @@ func (s *Session) reset() {
 	if w.journal.Told() {
 		w.history.NoteMade(w.doubts.MadeSoFar())
 	}
+	if len(w.delta.Advanced) > 0 || w.overran && !w.displacement.Signalled() {
+		s.forgetBackendsValues() // no rollback takes a draw back, and a stacked write's may be by a definition that is new
+	}
 	w.history.ThrowAway(&w.delta, w.executed, w.journal.Told())
 	w.caughtUp.Over()
 	w.forgetAttempt()

@@ -7,7 +7,6 @@ import (
 	"holdfast/internal/proxy/pool"
 	"holdfast/internal/proxy/relay/cancels"
 	"holdfast/internal/proxy/relay/exchange"
-	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/shared/control"
@@ -63,12 +62,12 @@ func (s *Session) cancel() {
 	case cancels.KeepForLoss:
 		w.cancel.Signal(w.clock.Began())
 	case cancels.Fail:
-		s.fail(failure.Canceled)
+		s.fail(w.respite.Cancelled())
 	case cancels.Refuse:
 		if w.wait == flow.ForHub {
 			s.listening.DropUnheard()
 		}
-		s.wakeToRefuse(failure.Canceled)
+		s.wakeToRefuse(w.respite.Cancelled())
 	}
 }
 
@@ -99,7 +98,7 @@ func (w *work) checkCancel() flow.Step {
 		return flow.WaitUntil(flow.ForReplies)
 	}
 	w.cancel.TakeUp()
-	return flow.RefuseWith(failure.Canceled)
+	return flow.RefuseWith(w.respite.Cancelled())
 }
 
 // signal cancels the backend's statement, unless that is a commit.

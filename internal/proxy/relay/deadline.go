@@ -52,7 +52,7 @@ func (r *Relay) checkSessions(elapsed time.Duration) {
 // checkDeadline refuses the session's request if it has waited too long.
 func (s *Session) checkDeadline(elapsed time.Duration) {
 	r, w := s.r, s.w
-	if w.cancel.Owed(w.clock.Began()) {
+	if w.respite.TimesOut(r.now) || w.cancel.Owed(w.clock.Began()) {
 		if s.cancel(); s.closed || s.w != w || !w.cancel.AnyOwed() {
 			return
 		}

@@ -14,7 +14,7 @@ var placementFates = []fated{
 		joinable; routing: stalled replica seat timed overran sentAt queued first shape`, "another run finds its backend by the same checks"},
 	{safelyLost, "Attempt[holdfast/internal/proxy/relay.exposed]: exposure sending", "the agent keeps an exposure until its backend is gone"},
 	{safelyLost, "Singly: left; Place: since", "they choose among ways that are all right"},
-	{safelyLost, "Respite: owed; Displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
+	{safelyLost, "Respite: owed due timedOut; Displacement: showsData signalled", "they steer a wait for a lock, which ends with its backend"},
 	{safelyLost, "Read: fresh hopeful node replayed probe quorumAt unprovable; routing: schemaThen; Hold: heldAt lastHold holdFor waitedBefore; Vouch: vouchedBy owesRound arrival", "they hold output back, and a successor sends it only with a verdict"},
 	{safelyLost, "Block: locked over changes opener count ranAt decided locking asked detached ran; attempt: delegate", "they steer a run that is over"},
 }

@@ -10,6 +10,7 @@ import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/pacing"
+	"holdfast/internal/proxy/relay/placing"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
@@ -228,7 +229,7 @@ func (s *Session) misjudged(was judgement.Relied, is *effects.Query) bool {
 	found := judgement.Finding{
 		Leaves: judgement.Leaves(more), Lacked: was.Fresh() && s.lacksSettings(more),
 		Harmless: w.plan.Read() && (w.replica || effects.ProvenReads(more)),
-		Movable:  s.movable() && !effects.AnyOf(is.Statements, effects.Outside|effects.SetsSequence),
+		Movable:  s.movable() && repeats(is),
 	}
 	if !found.Harmless {
 		s.noteLate(more)
@@ -249,6 +250,11 @@ func (s *Session) misjudged(was judgement.Relied, is *effects.Query) bool {
 		s.fail(cause)
 	}
 	return false
+}
+
+// repeats reports whether a text that has run may do so again.
+func repeats(q *effects.Query) bool {
+	return !effects.Any(q.Statements, func(st *effects.Statement) bool { return !placing.Repeats(st.Flags) })
 }
 
 // lacksSettings reports whether statements read a setting that the backend does not have as the session does.

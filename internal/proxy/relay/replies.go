@@ -52,12 +52,14 @@ func (s *Session) reply(e *expect, msg []byte) {
 			s.noteShown(e.fx)
 		}
 		w.tenure.PortalOver(e.name)
+		w.noteStatementOver(e)
 		w.out.MarkTag(len(msg))
 		w.before = risks{w.flags, w.commit.Risk()}
 		w.pipeline.Complete(e.sent, msg, w.flags)
 		s.executed(e)
 	case wire.PortalSuspended:
 		s.noteSuspended(e)
+		w.noteStatementOver(e)
 		w.pipeline.Complete(e.sent, msg, w.flags)
 		s.executed(e)
 	case functionCallResponse:
@@ -247,6 +249,7 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 	}
 	if !w.overran {
 		w.displacement.NoteError()
+		w.respite.Over()
 	}
 	blame := failure.BlameOf(msg, e.sent, e.fx)
 	if len(e.fx) > 0 && string(code) != failure.CodeFailedBlock {
@@ -289,6 +292,8 @@ func (s *Session) failedOn(e *expect, msg []byte) {
 		}
 	case string(code) == failure.CodeCanceled && w.displacement.Signalled() && !w.cancelled():
 		msg = s.report(s.request.Word(placing.ErrDisplaced)).Append(nil)
+	case string(code) == failure.CodeCanceled && w.respite.TimedOut():
+		msg = w.respite.Cancelled().Append(nil)
 	case w.targets.Refused():
 		msg = s.report(s.request.Word(w.targets.TakeRefusal())).Append(nil)
 	case unkept != "" && !w.journal.Verifying(): // the client's own text may have had no error

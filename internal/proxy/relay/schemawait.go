@@ -6,7 +6,6 @@ import (
 	"holdfast/internal/proxy/relay/flow"
 	"holdfast/internal/proxy/relay/judgement"
 	"holdfast/internal/proxy/relay/placing"
-	"holdfast/internal/shared/effects"
 )
 
 // refreshForCheck asks for the refresh that the attempt's analyses need. If it returns false, the session is waiting.
@@ -57,7 +56,7 @@ func (s *Session) mayPassPart() bool {
 		switch q := s.quick(on.Text()); {
 		case q != nil && !s.lacksSettings(judgement.MoreThan(on.Query(), q)), w.commit.Ending() && !w.plan.Read():
 			continue
-		case s.movable() && (q == nil || !effects.AnyOf(q.Statements, effects.Outside|effects.SetsSequence)):
+		case s.movable() && (q == nil || repeats(q)):
 			s.rerunAlone()
 		default:
 			s.fail(judgement.ErrChanged)

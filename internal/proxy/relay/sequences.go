@@ -69,6 +69,12 @@ func (s *Session) forgetSequences() {
 	}
 }
 
+// forgetBackendsValues has the session go on as on another backend, whose values are cleared before it can see them.
+func (s *Session) forgetBackendsValues() {
+	s.seqHome = nil
+	s.sequences.Moved()
+}
+
 // comesFirstInTransaction reports whether a statement could not commit by itself if one of the proxy's ran ahead of it.
 func (w *work) comesFirstInTransaction(stmts []effects.Statement) bool {
 	return !w.inBlock() && !w.Script.Several() && effects.AnyOf(stmts, effects.OwnTransaction)

@@ -6,7 +6,7 @@ type Outset struct {
 	// Renamed is the role's name, if the Login found it by an OID that now has another.
 	Renamed  string    `json:",omitempty"`
 	Defaults []Default `json:",omitempty"` // sorted by name
-	// Timeouts are the server's own, of those that a proxy must keep itself, unless they are zero.
+	// Timeouts are the server's own, of those that a proxy must keep itself or heed, unless they are zero.
 	Timeouts map[string]string `json:",omitempty"`
 	// LoginTrigger says that the database has one, or had at its last login.
 	LoginTrigger bool `json:",omitempty"`
@@ -23,6 +23,8 @@ const (
 	IdleSessionTimeout = "idle_session_timeout"
 	IdleInBlockTimeout = "idle_in_transaction_session_timeout"
 	TransactionTimeout = "transaction_timeout"
+	StatementTimeout   = "statement_timeout"
+	LockTimeout        = "lock_timeout"
 )
 
 // Default is what ALTER ROLE or ALTER DATABASE gives one setting. Values are in no known encoding.

@@ -65,7 +65,7 @@ const (
 	// Deferred means that it may leave a constraint or trigger for the commit to run.
 	Deferred
 	// SeesTimeout means that a first run under a short statement_timeout could show: it may
-	// read the setting, trap the error, or call setval, which a rollback does not undo.
+	// read the setting, have a timeout of its own, trap the error, or call setval, which a rollback does not undo.
 	SeesTimeout
 	// Locks means that it may take a lock that needs no xid and that others wait for: LOCK,
 	// or an advisory lock for the transaction.

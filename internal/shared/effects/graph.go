@@ -235,6 +235,9 @@ func (l *loader) function(r row) {
 		if name = strings.ToLower(name); planMayHoldClause(name) {
 			l.node(rest).Traits |= hasSetClause
 		}
+		if IsTimeout(name) {
+			l.flag(rest, SeesTimeout)
+		}
 		if name == "search_path" && mayCreateInTemporary(value) {
 			l.node(rest).Traits |= HasTemporaryPath
 		}

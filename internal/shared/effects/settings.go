@@ -206,3 +206,8 @@ func (w *walker) storesAll(options []*pg.Node) {
 func routineSetting(name string) bool {
 	return name == "synchronous_commit" || strings.Contains(name, ".") && !strings.HasPrefix(name, "plpgsql.")
 }
+
+// IsTimeout reports whether a setting limits the time of a running statement.
+func IsTimeout(name string) bool {
+	return name == "statement_timeout" || name == "lock_timeout" || name == "transaction_timeout"
+}

@@ -77,7 +77,7 @@ func (all serverSettings) complete(f *found) control.Role {
 		}
 		o.Defaults = append(o.Defaults, d)
 	}
-	for _, name := range [...]string{control.IdleSessionTimeout, control.IdleInBlockTimeout, control.TransactionTimeout} {
+	for _, name := range [...]string{control.IdleSessionTimeout, control.IdleInBlockTimeout, control.TransactionTimeout, control.StatementTimeout, control.LockTimeout} {
 		if value := all[name].value; value != nil && *value != "0" {
 			if o.Timeouts == nil {
 				o.Timeouts = map[string]string{}
