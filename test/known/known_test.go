@@ -31,6 +31,9 @@ const (
 // timed cases have a limit that takes free CPU to meet, so they run apart, one at a time.
 var timed = []string{"displaced_write_never_runs_again", "power_loss_behind_file_copy", "slow_link_empties_unlogged_tables", "starved_proxy_refuses_late", "tenants_migration_stalls_the_others"}
 
+// heavy cases are open ones that take many cores and a real disk, so nothing runs beside them.
+var heavy = []string{"bulk_load_stalls_every_commit", "failover_backlog_never_clears"}
+
 func isTimed(name string) bool { return slices.Contains(timed, name) }
 
 func cases(t *testing.T, folder string) (names []string) {
@@ -76,7 +79,7 @@ func play(t *testing.T, folder string, names []string, judge func(t *testing.T, 
 		}
 		for title, version := range versions {
 			t.Run(title, func(t *testing.T) {
-				if !isTimed(name) {
+				if !isTimed(name) && !slices.Contains(heavy, name) {
 					t.Parallel()
 				}
 				status, output := playOne(t, file, version)
@@ -105,9 +108,15 @@ func playOne(t *testing.T, file string, version int) (status int, output string)
 // verdict returns the line in which a case sums up.
 func verdict(output string) string { return output[strings.LastIndex(output, "\n")+1:] }
 
-// Some cases depend on a race, so a pass is reported and proves no fix. Nor does one missed verdict fail
-// the test, but more than a fifth do: the cases, or what they need, are then broken.
 func TestCasesThatAreOpenFail(t *testing.T) {
+	expectFailures(t, slices.DeleteFunc(cases(t, "cases"), func(name string) bool { return slices.Contains(heavy, name) }))
+}
+
+func TestCasesThatOverloadADiskFail(t *testing.T) { expectFailures(t, heavy) }
+
+// Some cases depend on a race, so a pass is reported and proves no fix. Nor does one missed verdict fail
+// the test, but more than a fifth of the folder's do: the cases, or what they need, are then broken.
+func expectFailures(t *testing.T, names []string) {
 	var counts [undecided + 1]atomic.Int32
 	t.Cleanup(func() {
 		t.Logf("%d showed their bug, %d passed unexpectedly and %d reached no verdict", counts[showed].Load(), counts[passed].Load(), counts[undecided].Load())
@@ -115,7 +124,7 @@ func TestCasesThatAreOpenFail(t *testing.T) {
 			t.Error("too many reached no verdict")
 		}
 	})
-	play(t, "cases", cases(t, "cases"), func(t *testing.T, status int, output string) {
+	play(t, "cases", names, func(t *testing.T, status int, output string) {
 		switch counts[status].Add(1); status {
 		case showed:
 			t.Logf("expected failure: %s", verdict(output))

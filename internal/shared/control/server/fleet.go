@@ -42,6 +42,7 @@ type fleet struct {
 	budget    int
 	members   map[string]*member
 	swept     map[process]time.Time // lost proxies' backends, and when they were ended
+	silent    map[string]time.Time  // by name, the proxies that were given up with their links open, and have not been back
 	drain     uint64                // numbers the present drain, so that a late answer to an earlier one does not count
 	sawShare  bool                  // some proxy has claimed one
 	closed    bool
@@ -84,7 +85,7 @@ type member struct {
 }
 
 func newFleet(s *Server, total int) *fleet {
-	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}}
+	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}, silent: map[string]time.Time{}}
 	f.cancelsMoved = sync.NewCond(&f.mu)
 	f.door = newDoor(f)
 	f.offerPolls()
@@ -147,6 +148,8 @@ func (f *fleet) lose(ctx context.Context, m *member) {
 	margin := control.SweepMargin
 	if m.replaced {
 		margin = 0
+	} else if m.conn != nil {
+		f.silent[m.name] = time.Now()
 	}
 	go f.sweep(ctx, m, m.backends, margin)
 }
@@ -303,6 +306,7 @@ func (f *fleet) attach(id, name, zone string, conn net.Conn) (*member, <-chan st
 	if m.conn != nil {
 		control.HangUp(m.conn)
 	}
+	delete(f.silent, name)
 	m.name, m.zone, m.trip = name, zone, rawio.RoundTrip(conn)
 	m.addr, m.conn, m.wake, m.heard = conn.RemoteAddr().String(), conn, make(chan struct{}, 1), time.Time{}
 	wait.Nudge(m.wake)

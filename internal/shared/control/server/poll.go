@@ -4,13 +4,19 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"holdfast/internal/shared/control"
 )
 
-// pollPatience is how long an agent waits for the answers.
-const pollPatience = 2 * time.Second
+const (
+	// pollPatience is how long an agent waits for the answers.
+	pollPatience = 2 * time.Second
+	// absenceMemory is how long a silent proxy fails orders. Nothing tells a host that is lost for good from one that stalls.
+	absenceMemory = 10 * time.Minute
+)
 
 var errUnanswered = errors.New("a proxy does not answer")
 
@@ -23,8 +29,25 @@ func (f *fleet) offerPolls() {
 // poll fails unless every linked proxy answers: a session that is left out would seem not to exist.
 func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply, error) {
 	reply := control.PollReply{Began: time.Now()}
+	var unasked []string
+	if q.Order != nil {
+		unasked = f.absent()
+	}
 	_, err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
+	for _, name := range unasked {
+		if !slices.ContainsFunc(reply.Answers, func(a control.Answer) bool { return a.Obeyed != nil && a.Obeyed.Proxy == name }) {
+			reply.Answers = append(reply.Answers, control.Answer{Obeyed: &control.Obeyed{Proxy: name, Refusal: "it has fallen silent, and may still be running"}})
+		}
+	}
 	return reply, err
+}
+
+// absent names the proxies that may come back, and would know nothing of an order.
+func (f *fleet) absent() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.silent, func(_ string, since time.Time) bool { return time.Since(since) > absenceMemory })
+	return slices.Sorted(maps.Keys(f.silent))
 }
 
 // pollEach passes each answer on as it comes, and returns the proxies that were asked.

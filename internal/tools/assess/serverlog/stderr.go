@@ -31,6 +31,8 @@ func patternOf(prefix string) (*linePattern, error) {
 	pattern, open := "^", 0
 	for _, m := range prefixPart.FindAllStringSubmatch(prefix, -1) {
 		switch {
+		case m[0] == "%u" && strings.Contains(prefix, "%u@"): // users are named by e-mail addresses, and databases are not
+			pattern += `(?P<u>.*?(?:@[^@\s]*)*)`
 		case m[0][0] != '%':
 			pattern += regexp.QuoteMeta(m[0])
 		case m[2] == "q": // processes without a session stop here
