@@ -321,6 +321,9 @@ func (b *Backend) reply(msg []byte) {
 	if kind == wire.ParameterDescription {
 		b.types = append(b.types[:0], msg[wire.HeaderSize:]...)
 	}
+	if e.reads == exchange.PlansDiscarded && kind == wire.CommandComplete {
+		b.reuse.Discarded(e.oid)
+	}
 	if e.reads == exchange.SchemaChecked && kind == wire.DataRow {
 		e.readAs(exchange.Nothing)
 		answered := *e
@@ -468,8 +471,6 @@ func (b *Backend) forget(e *expect) {
 		}
 	case exchange.SchemaChecked:
 		b.checkFailed(false)
-	case exchange.PlansDiscarded:
-		b.reuse.DoubtPlans()
 	case exchange.ModuleLoaded:
 		b.reuse.LoadFailed()
 	case exchange.PortalClosed:

@@ -16,7 +16,7 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 	b, c, r := s.backend, s.carrying(), s.needing()
 	needed, soiled := c.Needed(stmts, bind), b.reuse.Fit(r, b.offerTo(s)) >= reuse.Reset
 	soiled = soiled || s.told == nil && s.pin == 0 && !s.class.logins.Private() && (settings.NeedsRights(&s.startup, s.class.db.Analyzer()) || s.w.loginDenials > 0)
-	if b.reuse.BeginTransaction(); soiled {
+	if b.reuse.BeginTransaction(b.replica); soiled {
 		c.Scrubbed()
 		b.reuse.ReviewPlans(s.class.db.Analyzer().Version(), &b.checks.Checks)
 	}
@@ -40,7 +40,8 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 			b.scrub(c)
 		}
 		if discards {
-			s.discardPlans(exchange.Prelude)
+			s.run(sqlDiscardPlans, exchange.Prelude)
+			b.reuse.Discarded(b.reuse.DiscardSent())
 		}
 		c.Apply(kept)
 		if s.backend.loadModules((*sender)(s), modules, exchange.Prelude); proves {

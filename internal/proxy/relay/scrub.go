@@ -23,8 +23,9 @@ func (b *Backend) scrub(c *settings.Scope) {
 
 var sqlDiscardPlans = session.Own("DISCARD PLANS")
 
+// discardPlans is for the middle of a request, where an earlier error would have it skipped.
 func (s *Session) discardPlans(role exchange.Role) {
-	s.run(sqlDiscardPlans, role).readAs(exchange.PlansDiscarded)
+	s.run(sqlDiscardPlans, role).wants(want{reads: exchange.PlansDiscarded, oid: s.backend.reuse.DiscardSent()})
 }
 
 // runAheadOf sends statements of the proxy's just before the client's. One that may commit, or that fails outside a block, must be the first to run in its transaction.

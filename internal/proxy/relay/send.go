@@ -113,6 +113,8 @@ func (s *Session) expect(kind byte, role exchange.Role) *expect {
 	}
 	if w.flight.Sent(kind, role); kind == wire.Query {
 		b.statements.LoseUnnamed()
+	} else if kind == wire.Sync {
+		b.reuse.SyncSent()
 	}
 	return e
 }

@@ -36,6 +36,7 @@ type codePlans struct {
 	period *reloads.Period
 
 	schemas schemaUse
+	owed    owedDiscard
 
 	// A session has left before it was known what it had run. This is the first check since, and the catalog of that time.
 	unjudged   schemawatch.Check
@@ -45,6 +46,13 @@ type codePlans struct {
 	changes []settingChange
 	ran     bool           // code
 	traits  effects.Traits // of that
+}
+
+// owedDiscard is one that under takes for done, and that the server has yet to confirm. An error has it skip all up to the next Sync.
+type owedDiscard struct {
+	number uint32 // counts the times that one has been needed
+	open   bool
+	ahead  bool // it has been sent since the last Sync, so that what is sent now runs only behind it
 }
 
 // settingChange identifies the value that a transaction has given a setting. Zero is one that is not known.
@@ -67,7 +75,7 @@ func (p *codePlans) judge(checks *schemawatch.Checks, refreshes *schemawatch.Ref
 }
 
 func (p *codePlans) begin() {
-	p.changes, p.ran, p.traits, p.schemas.asked = p.changes[:0], false, 0, nil
+	p.changes, p.ran, p.traits, p.schemas.asked, p.owed.ahead = p.changes[:0], false, 0, nil, false
 }
 
 // aspectOf says how a plan can hold a setting. The server itself plans again for another search path.
@@ -201,12 +209,15 @@ func (b *Backend) Admit(r *Request, checks *schemawatch.Checks, stmts []effects.
 	if discards = discards && !r.Failed && !r.Analyzer.Builtin(); discards || p.under[ofSettings].hash == 0 {
 		p.under, p.period = [aspects]Choice{}, r.Reloads.Period()
 	}
+	if discards {
+		p.owed = owedDiscard{number: p.owed.number + 1, open: true}
+	}
 	for of, c := range own {
 		if c.hash != 0 {
 			p.under[of].Note(r.User, c.hash)
 		}
 	}
-	return discards
+	return p.owed.open && !p.owed.ahead && !r.Failed
 }
 
 // suit reports whether the session's request is likely to keep them.
@@ -219,11 +230,29 @@ func (p *codePlans) suit(r *Request) bool {
 	return true
 }
 
-// BeginTransaction comes ahead of a transaction's prelude.
-func (b *Backend) BeginTransaction() { b.plans.begin() }
+// BeginTransaction comes ahead of a transaction's prelude. On a replica, the session's own earlier
+// read may have come too early and been dropped. So what a plan holds of a moment there is good for one transaction.
+func (b *Backend) BeginTransaction(replica bool) {
+	if b.plans.begin(); replica {
+		b.plans.under[ofMoment].only = nil
+	}
+}
 
-// DoubtPlans follows a DISCARD PLANS that has not run.
-func (b *Backend) DoubtPlans() { b.plans.doubt() }
+// DiscardSent follows a DISCARD PLANS, and returns its number for Discarded.
+func (b *Backend) DiscardSent() uint32 {
+	b.plans.owed.ahead = true
+	return b.plans.owed.number
+}
+
+// SyncSent follows a message from which the server goes on after an error.
+func (b *Backend) SyncSent() { b.plans.owed.ahead = false }
+
+// Discarded follows one that has run, or without which the backend is given up.
+func (b *Backend) Discarded(number uint32) {
+	if owed := &b.plans.owed; owed.number == number {
+		owed.open = false
+	}
+}
 
 // ReviewPlans comes ahead of a scrub, under that catalog.
 func (b *Backend) ReviewPlans(now effects.Version, checks *schemawatch.Checks) {
