@@ -62,7 +62,7 @@ func (s *Session) parse(msg []byte) {
 		s.refuseDuplicate(name, &draft, local)
 		return
 	}
-	st := s.newStatement(&draft, q, len(name) > 0, !local)
+	st := s.newStatement(&draft, q, len(name) > 0)
 	w.Consume(len(msg))
 	if local {
 		s.statements.Put(string(name), st)
@@ -73,6 +73,7 @@ func (s *Session) parse(msg []byte) {
 	if len(name) == 0 {
 		s.statements.Put("", nil) // a Parse that fails drops the old one too
 	}
+	w.toRevise.Sent(&s.statements)
 	s.backend.statements.Prepare((*preparing)(s), st, exchange.Client)
 	s.noteColumns(st)
 	s.statements.Put(string(name), st)

@@ -2,7 +2,7 @@ package relay
 
 var schemaFates = []fated{
 	{byItsParts, "attempt: currvals toRevise; introspection: exposed", ""},
-	{safelyLost, "Attempt: lent lentForSession unnamed; Unrevised: list; Exposed: list", "they speak of a backend that is gone"},
+	{safelyLost, "Attempt: lent lentForSession unnamed; Unrevised: list from; Exposed: list", "they speak of a backend that is gone"},
 	{derived, "analysis: analyzer text lexing query", "caches"},
 	{safelyLost, "Reprieve: until readyAt", "a successor times a lost block by the session's setting"},
 	{summedUp, "Attempt: relied check", "doom doomIfCommitted made mayMake drawn"},

@@ -23,7 +23,7 @@ func (s *Session) greet() {
 			s.eager.Outdate()
 		}
 	}
-	key := s.startup.Hash()
+	key := s.startup.Hash() + c.db.config.Changes()
 	if s.hub != nil && s.hub.Greeted() != nil {
 		w.oweParameters(s.hub.Greeted()) // the fleet is waiting
 	} else if known := c.logins.Greeting(key, r.now); w.params == nil && known != nil && !settings.NeedsRights(&s.startup, s.class.db.Analyzer()) {

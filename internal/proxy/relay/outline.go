@@ -70,6 +70,9 @@ func (o *serving) Planning(of reuse.Aspect) uint64 {
 	return (*Session)(o).eagerSettings().Aspects[of] + o.class.db.config.Changes()<<2
 }
 
+func (o *serving) Path() string                 { return o.class.db.orDefaultPath((*Session)(o).searchPath()) }
+func (o *serving) Configured(name string) int64 { return o.class.db.config.Values()[name] }
+
 func (o *serving) RunsAsWritten(bind []byte) bool {
 	c := &o.w.Script
 	return c.Active() && c.Query().Statements[c.Next()].Kind == effects.Plain || bind != nil && frontend.RunsToItsEnd(bind, o.w.unread(), o.w.HasBlock())

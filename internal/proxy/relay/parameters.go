@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"holdfast/internal/proxy/session"
+	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/wire"
 )
 
@@ -19,6 +20,9 @@ func (s *Session) noteParameters() {
 		w.params = s.eagerSettings().Agree(s.told, s.backend.reported.Values(), s.backend.reported.Hash())
 	default:
 		w.params = b.parameters()
+	}
+	if w.params != nil && w.flags&effects.Opaque == 0 {
+		w.toRevise.Reloaded(&s.statements, w.params, &w.delta, func(st *session.Statement) { s.kept.Revised(st, &s.statements) })
 	}
 	w.toRevise.Revise(s.reported())
 	w.sets.Reported()

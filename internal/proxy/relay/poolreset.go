@@ -24,12 +24,16 @@ func answersReset(s *Session, q *effects.Query) bool {
 	} else if c.Next() == 0 {
 		answer, ok = reset.OfQuery(q, c.Text(), &s.statements, paths)
 	}
+	if ok && s.greeted.ReportsAny(db.config.ChangedSince(0)) {
+		_, params, _ := answer.Settings(&s.settings, &s.startup, s.reported(), s.greeted)
+		ok = params == s.reported() // or only a server knows to which values they return
+	}
 	if !ok || s.repeatsLoss(q, q.Statements[:1]) {
 		return ok
 	}
 	free(s, &answer)
 	for _, p := range answer.Parsed {
-		st := s.newStatement(&session.Statement{Text: p.Text, Types: frontend.NoParameters}, p.Query, p.Name != "", false)
+		st := s.newStatement(&session.Statement{Text: p.Text, Types: frontend.NoParameters}, p.Query, p.Name != "")
 		s.statements.Put(p.Name, st)
 		s.noteParsing(st)
 	}

@@ -27,11 +27,10 @@ func TestSessionsShareAStatementUnlessItCouldMeanSomethingElse(t *testing.T) {
 		text, setting string
 		shared        bool
 	}{
-		{"select n from t where n = $1", "timezone", true},
-		{"select n from t where n = $1", "role", true},
-		{"select n, 'draft' from t", "timezone", true},
-		{"select n from t where n > '2020-01-01'", "timezone", false},
-		{"select n from t where n > '2020-01-01'", "role", true},
+		{"select n from t where n = $1", "application_name", true},
+		{"select n from t where n = $1", "work_mem", true},
+		{"select n from t where n = $1", "timezone", false},
+		{"select n from t where n = $1", "role", false},
 		{"select n from t where n = $1", "transform_null_equals", false},
 		{"select n from unknown_view", "role", false},
 	} {

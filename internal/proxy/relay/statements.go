@@ -84,8 +84,8 @@ func (s *Session) noteParsing(st *session.Statement) {
 	s.caughtUp()
 }
 
-// newStatement copies a statement out of the client's Parse. parsed says that a server will check that, as the session's role.
-func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named, parsed bool) *session.Statement {
+// newStatement copies a statement out of the client's Parse.
+func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named bool) *session.Statement {
 	text, source := draft.Text, []byte(nil)
 	if rewritten := s.rewrite(text, q.Statements); rewritten != nil {
 		text, source = rewritten.Text, bytes.Clone(text)
@@ -105,7 +105,7 @@ func (s *Session) newStatement(draft *session.Statement, q *effects.Query, named
 	}
 	st.Types, st.Made, st.Since = bytes.Clone(st.Types), s.r.world.Clock().UnixMicro(), s.class.db.Changes()
 	if c := s.parsing(); !s.mayHaveOwnObjects() && c.MayShare(st) {
-		c.Share(st, parsed)
+		c.Share(st)
 	} else {
 		c.KeepApart(st, s.r.tokens.Serial())
 	}
@@ -175,10 +175,10 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 		return "", true // until it is described, the one under its alias may have other columns
 	}
 	var had bool
-	if b, to := &s.backend.statements, (*preparing)(s); st.Alias == "" || len(bind) == 0 {
+	if b, to := &s.backend.statements, (*preparing)(s); st.Alias == "" {
 		had = b.Ensure(to, st, exchange.Support)
-	} else { // a Bind plans it
-		had = b.EnsurePlan(to, st, s.parsing().PlanningOf(st, s.key.PID, s.pin != 0 || w.flags&effects.Opaque != 0))
+	} else { // a Bind plans it, and a Describe too may have it parsed again
+		had = b.EnsurePlan(to, st, s.parsing().PlanningOf(st, s.key.PID, s.presentRole(), s.pin != 0 || w.flags&effects.Opaque != 0))
 	}
 	if !had && st.Shape != 0 && st.Checked != s.class.db.Changes() && (hasOwnNames(s) || !s.class.shapes.Hold(st, s.backend.replica, s.class.db.Changes())) {
 		// The client's own backend would refuse to change the result type under it.
@@ -187,6 +187,11 @@ func (s *Session) present(name []byte, st *session.Statement, q *effects.Query, 
 		return "", s.caughtUp()
 	}
 	return st.Alias, true
+}
+
+// presentRole identifies who the session is at this point of its transaction. It is zero if that is not known.
+func (s *Session) presentRole() uint64 {
+	return s.backend.reuse.Role(&s.eagerSettings().Aspects, s.w.delta.Touches(session.Identity))
 }
 
 // described takes a backend's description of a statement that it has just prepared.
@@ -300,6 +305,7 @@ func (s *Session) definedBySQL(name string) {
 		st.Text, st.Source, st.Query = w.executing.Text, w.executing.Source, w.executing.Query
 	}
 	b.queue.At(b.queue.Len()-1).defines(name, st)
+	w.toRevise.Sent(&s.statements)
 	s.statements.Put(name, st)
 	s.backend.statements.KeepUnderOwnName((*preparing)(s), name, st)
 	(*preparing)(s).Describe(name, st) // for pg_prepared_statements

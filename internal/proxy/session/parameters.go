@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"hash/maphash"
+	"iter"
 	"strings"
 
 	"holdfast/internal/shared/effects"
@@ -86,6 +87,18 @@ func (p *Parameters) Updated(reported *Settings, follows func(name string) bool)
 func (p *Parameters) Get(name string) string {
 	value, _ := p.values.Get(name)
 	return value
+}
+
+// ReportsAny reports whether it has one of the settings.
+func (p *Parameters) ReportsAny(names iter.Seq[string]) bool {
+	for name := range names {
+		for reported := range p.values.All() {
+			if strings.EqualFold(name, reported) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // AppendChanges appends a ParameterStatus for each value that is new to a

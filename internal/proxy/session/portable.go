@@ -44,7 +44,6 @@ type PortableStatement struct {
 	Within []byte
 	// Results is nil unless it is known to have rows.
 	Results *[]byte
-	Loose   bool
 	Columns []byte
 }
 
@@ -60,7 +59,7 @@ func (s *State) Portable() Portable {
 	}
 	p.Greeted, p.Told = place(s.Greeted), place(s.Told)
 	add := func(name string, st *Statement) {
-		to := PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias, st.Source, flatten(&st.Quiet), st.Made, st.Within, nil, st.Loose, st.Columns}
+		to := PortableStatement{name, st.Text, st.Types, st.SQL, place(st.Parsed), st.Shape, st.Alias, st.Source, flatten(&st.Quiet), st.Made, st.Within, nil, st.Columns}
 		if st.ResultTypes() != nil {
 			to.Results = new([]byte(st.results.Value()))
 		}
@@ -100,12 +99,12 @@ func (r *Restorer) Restore(p *Portable) *State {
 	}
 	s := &State{Startup: unflatten(p.Startup), Settings: unflatten(p.Settings), Greeted: listed[p.Greeted], Told: listed[p.Told], Unknown: p.Unknown}
 	for _, from := range p.Statements {
-		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Loose: from.Loose, Columns: from.Columns, Analyzer: r.analyzer}
+		st := &Statement{Text: from.Text, Source: from.Source, Types: from.Types, SQL: from.SQL, Parsed: listed[from.Parsed], Shape: from.Shape, Columns: from.Columns, Analyzer: r.analyzer}
 		if st.Quiet, st.Made, st.Within = unflatten(from.Quiet), from.Made, from.Within; from.Results != nil {
 			st.results = unique.Make(string(*from.Results))
 		}
 		if st.Query = r.analyzer.Analyze(st.Written(), st.Parsed.Lexing); from.Alias != "" {
-			st.Share(xxh3.HashString(from.Alias))
+			st.Share(xxh3.HashString(from.Alias) + st.Parsed.ParseHash) // an older worker gives all time zones one
 		}
 		s.Statements.store(from.Name, st)
 	}

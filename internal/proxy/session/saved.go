@@ -181,7 +181,7 @@ func (v *Saver) appendChange(log []byte, slot *checkpoint.Slot, name string, st 
 // appendDefinition appends what equal statements of other sessions have too.
 func (st *Statement) appendDefinition(dst []byte) []byte {
 	rows := st.Shape != 0 && !st.HasNoRows()
-	dst = checkpoint.AppendUint(checkpoint.AppendFlags(dst, st.SQL, st.Loose, rows), st.Shape)
+	dst = checkpoint.AppendUint(checkpoint.AppendFlags(dst, st.SQL, false, rows), st.Shape)
 	for _, text := range [...][]byte{st.Text, st.Types, st.Source, st.Within, st.Columns} {
 		dst = checkpoint.AppendBytes(dst, text)
 	}
@@ -192,8 +192,8 @@ func (st *Statement) appendDefinition(dst []byte) []byte {
 }
 
 func (st *PortableStatement) readDefinition(r *checkpoint.Reader) {
-	var rows bool
-	r.Flags(&st.SQL, &st.Loose, &rows)
+	var unused, rows bool
+	r.Flags(&st.SQL, &unused, &rows)
 	st.Shape, st.Text, st.Types, st.Source, st.Within, st.Columns = r.Uint(), r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()
 	if st.Alias = r.Text(); rows {
 		st.Results = new(r.Bytes())

@@ -82,7 +82,7 @@ func TestTheLogAlwaysReadsAsTheSession(t *testing.T) {
 		case 6, 7:
 			st := &Statement{
 				Text: fmt.Append(nil, "select ", step%5), Source: []byte("select 1"), Types: []byte{0, 0}, Parsed: s.Told, SQL: step%3 == 0,
-				Loose: step%5 == 0, Quiet: s.Startup.Clone(), Made: int64(step), Within: []byte("within"), Columns: []byte("columns"),
+				Quiet: s.Startup.Clone(), Made: int64(step), Within: []byte("within"), Columns: []byte("columns"),
 			}
 			if st.Describe(st.Types, wire.AppendText(nil, wire.RowDescription, "\x00\x01n\x00tttttt\x00\x00\x00\x17ssmmmmf")); step%2 == 1 {
 				st.Share(0)
@@ -123,7 +123,7 @@ func TestOneSettingIsLoggedWithoutTheRest(t *testing.T) {
 
 // A field that is added to these is lost in a crash or an upgrade, unless saved.go has it too.
 func TestEveryFieldIsSaved(t *testing.T) {
-	for kind, fields := range map[reflect.Type]int{reflect.TypeFor[State](): 7, reflect.TypeFor[PortableStatement](): 14} {
+	for kind, fields := range map[reflect.Type]int{reflect.TypeFor[State](): 7, reflect.TypeFor[PortableStatement](): 13} {
 		if kind.NumField() != fields {
 			t.Errorf("%v has %d fields, of which %d are saved", kind, kind.NumField(), fields)
 		}

@@ -28,8 +28,6 @@ type Statement struct {
 	// Alias is its name on backends, which equal statements of all sessions
 	// share. It is empty for the unnamed statement and for those made by PREPARE.
 	Alias string
-	// Loose says that it may share that with sessions of other roles and time zones.
-	Loose bool
 	// SQL says that Text is a whole PREPARE command.
 	SQL bool
 	// Parsed is what the server had reported when the client prepared it.

@@ -104,6 +104,17 @@ func (s *Statements) Undo(mark int) {
 // Changes returns a copy of the log up to a Mark, for Redo.
 func (s *Statements) Changes(mark int) []Change { return slices.Clone(s.log[:min(mark, len(s.log))]) }
 
+// PutSince yields the statements that have been defined since a Mark.
+func (s *Statements) PutSince(mark int) iter.Seq[*Statement] {
+	return func(yield func(*Statement) bool) {
+		for _, c := range s.log[min(mark, len(s.log)):] {
+			if c.after != nil && !yield(c.after) {
+				return
+			}
+		}
+	}
+}
+
 // ChangedBySQL reports whether a change since a Mark has made or dropped a statement of PREPARE.
 func (s *Statements) ChangedBySQL(mark int) bool {
 	return slices.ContainsFunc(s.log[min(mark, len(s.log)):], func(c Change) bool {

@@ -295,18 +295,24 @@ func (a *Analyzer) WithinReach() (flags Flags) {
 // KnownSchemas returns a value of search_path without the names that lead to no
 // relation. Paths for which it gives the same most likely mean the same.
 func (a *Analyzer) KnownSchemas(path string) string {
-	var known []string
+	return strings.Join(schemasOf(path, func(name string) bool {
+		return a.catalog.named(name).inSchema > 0 || name == "$user" || name == "pg_temp"
+	}), ",")
+}
+
+// schemasOf returns the names in a search path that matter, and any that cannot be compared.
+func schemasOf(path string, matters func(name string) bool) (known []string) {
 	for entry := range strings.SplitSeq(path, ",") {
 		entry = strings.TrimSpace(entry)
 		name, quoted := strings.CutPrefix(entry, `"`)
 		if name = strings.TrimSuffix(name, `"`); !quoted {
 			name = strings.ToLower(name)
 		}
-		if a.catalog.named(name).inSchema > 0 || name == "$user" || name == "pg_temp" || !IsASCII(name) || strings.Count(entry, `"`)%2 != 0 {
+		if matters(name) || !IsASCII(name) || strings.Count(entry, `"`)%2 != 0 {
 			known = append(known, name)
 		}
 	}
-	return strings.Join(known, ",")
+	return known
 }
 
 // Reachable leaves out those of a statement's sequences that it drew on only if its names led to another schema.

@@ -322,6 +322,7 @@ func (c *catalog) analyse(n *node) *codeFacts {
 	}
 	w := walker{analysis: newAnalysis(c), src: &source{}, inCatalog: true}
 	w.add(&n.facts)
+	w.Applies = slices.Clone(n.Applies)
 	for _, call := range n.Calls {
 		first, args := len(w.Gets), constantArguments(call.Args)
 		for i := range min(len(args), len(call.Origins)) {
@@ -367,6 +368,7 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 	}
 	var free [][]string
 	var switching, running []*node
+	var applied []application
 	own := w.Flags
 	w.follow(w.Uses, func(n *node, f *facts) {
 		if w.catalog.enter(n); n.Flags&runsCode != 0 {
@@ -377,6 +379,9 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 		}
 		if n.ID.kind() == ofType && n.ID.slot() == typeValue {
 			checks = append(checks, n.ID)
+		}
+		if n.ID.kind() == ofType || n.ID.kind() == ofRelation {
+			applied = append(applied, n.Applies...)
 		}
 		if n.Free != nil {
 			free = append(free, n.Free)
@@ -395,6 +400,9 @@ func (w *walker) gather() (parseDraws, defersNotices bool) {
 	}
 	if switching != nil {
 		w.switched = w.switchedBeneath(switching)
+	}
+	if applied != nil {
+		w.kept = w.settleKept(applied, switching, running)
 	}
 	for _, field := range sortedOnce(w.Spliced) {
 		if slices.ContainsFunc(free, func(fields []string) bool { return slices.Contains(fields, field) }) {

@@ -172,7 +172,6 @@ type Statement struct {
 	Validates     bool       // it may create a function, which the backend compiles to check it, and keeps
 	Inert         bool       // DDL that adds nothing for an insert to set off
 	Into          string     // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
-	Embeds        bool       // a plan may keep the body or the result of a user's function, as of the role and the time zone that made it
 	Secured       bool       // a policy applies to it, so the server plans it again for each role
 	Opens         bool       // it may leave a cursor
 	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
@@ -200,6 +199,8 @@ type Statement struct {
 	Declares      []string   // the relations, columns and types from which variables in its code take their types, in order
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
+
+	Kept *Kept // nil if its domains and indexes hold nothing of the session that first uses them on a backend
 
 	TypeSchemas []uint32    // of Declares, in order, if not every role need be allowed to use them
 	TypeRights  *TypeRights // who must be

@@ -28,7 +28,7 @@ func FuzzNodeTree(f *testing.F) {
 	f.Add(`{FUNCEXPR :funcid 2}`)
 	known := &builtins{functions: map[uint32]function{1: {name: "current_setting"}, 2: {name: "nextval", volatile: true}, 3: {name: "set_config", volatile: true}}}
 	f.Fuzz(func(t *testing.T, tree string) {
-		if relations := newLoader(known).readTree(nodeOf(ofRelation, uint32(20001), actRead), []byte(tree)); slices.Contains(relations, 0) {
+		if relations := newLoader(known).readTree(nodeOf(ofRelation, uint32(20001), actRead), []byte(tree)).relations; slices.Contains(relations, 0) {
 			t.Fatalf("it reads the relations %v", relations)
 		}
 	})

@@ -92,7 +92,7 @@ func (l *loader) addTree(node nodeID, tree []byte) []uint32 {
 	if l.units[node.unit()] == nil || len(tree) == 0 {
 		return nil
 	}
-	return l.readTree(node, tree)
+	return l.readTree(node, tree).relations
 }
 
 // addDefault returns the node for the default of a column. Column 0 has no name, and is never given.
@@ -167,7 +167,7 @@ func (l *loader) function(r row) {
 	switch source := r.text(1); {
 	case aggregate:
 	case r[3] != nil:
-		l.addTree(u.ID, r[3])
+		l.addPlannedTree(u.ID, r[3], u.ID)
 		l.flagIfFresh(u.ID, wavers)
 	case len(r[1]) > maxBody:
 		l.flag(u.ID, Unknown)
@@ -225,7 +225,7 @@ func (l *loader) function(r row) {
 		u.Wrapper = &wrapper{Params: strings.Split(r.text(7), "\x01"), SQL: body.SQL, PLpgSQL: body.PLpgSQL, Rest: rest}
 		u.Wrapper.Texts, u.Wrapper.Prefixes = textParameters(r.text(17), r.text(1)), strictPrefixes(r.text(1))
 	}
-	l.addTree(rest, r[4])
+	l.addPlannedTree(rest, r[4], rest)
 	if l.flagIfFresh(rest, wavers); r.flag(18) {
 		l.node(u.ID).noteSwitch("role", "")
 		u.noteOwner(r.oid(23))
@@ -342,7 +342,9 @@ func (l *loader) cast(r row) {
 
 // finish gives the units their nodes, so that one catalog always gives the same bytes.
 func (l *loader) finish() {
-	idle := func(id nodeID) bool { return l.nodes[id] == nil || !l.nodes[id].acts() && len(l.nodes[id].Uses) == 0 }
+	idle := func(id nodeID) bool {
+		return l.nodes[id] == nil || !l.nodes[id].acts() && len(l.nodes[id].Uses)+len(l.nodes[id].Applies) == 0
+	}
 	for _, u := range l.units {
 		u.Defaults = slices.DeleteFunc(u.Defaults, func(o object) bool { return idle(o.Node) })
 		for _, column := range u.Defaults {

@@ -121,7 +121,7 @@ var steps = []step{
 		from pg_type t where oid WANTED and ` + lasting("typnamespace"),
 		(*loader).dataType},
 	{ofType, `select contypid, conbin from pg_constraint where contypid WANTED and conbin is not null order by contypid, oid`,
-		func(l *loader, r row) { l.addTree(typeNode(r.oid(0)), r[1]) }},
+		func(l *loader, r row) { l.addPlannedTree(typeNode(r.oid(0)), r[1], typeNode(r.oid(0))) }},
 
 	{ofFunction, `select p.oid, prosrc, probin, prosqlbody, proargdefaults, array_to_string(proconfig, chr(1)),
 		concat(prorettype, ' ', array_to_string(coalesce(proallargtypes, proargtypes::oid[]), ' ')),

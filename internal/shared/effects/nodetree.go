@@ -19,6 +19,7 @@ import (
 type treeNode struct {
 	tag      string
 	function uint32
+	operator uint32 // its function
 	relation uint32
 	dataType uint32
 	datum    []byte
@@ -29,6 +30,7 @@ type treeNode struct {
 	tables          []treeNode
 	onConflict      bool
 	isCast          bool
+	varies          bool // a column, a parameter or a domain's value is in it
 	isTest          bool // an operator that gives a truth value
 	ofTime          bool // it is a column of times, or computed from one
 	ofID            bool // it is a column of integers or UUIDs, any of which may be generated
@@ -77,18 +79,19 @@ type treeReader struct {
 	queries   []*treeNode // those that are being read, from the outside in
 
 	regclasses int // the constants of that type, other than nextval's
+	variables  int // so far; see treeNode.varies
+	applied    []application
 }
 
-// readTree returns the relations that the tree reads.
-func (l *loader) readTree(node nodeID, text []byte) []uint32 {
-	r := treeReader{loader: l, text: string(text), node: node}
+func (l *loader) readTree(node nodeID, text []byte) *treeReader {
+	r := &treeReader{loader: l, text: string(text), node: node}
 	for r.text != "" {
 		r.value(r.token(), nil)
 	}
 	if r.regclasses > 0 {
 		l.link(node, looksUpNames)
 	}
-	return r.relations
+	return r
 }
 
 func (r *treeReader) token() string {
@@ -124,7 +127,10 @@ func (r *treeReader) value(first string, into *[]treeNode) {
 }
 
 func (r *treeReader) object() treeNode {
-	n := treeNode{tag: r.token()}
+	n, before := treeNode{tag: r.token()}, r.variables
+	if n.tag == "VAR" || n.tag == "PARAM" || n.tag == "COERCETODOMAINVALUE" {
+		r.variables++
+	}
 	if n.tag == "QUERY" {
 		r.queries = append(r.queries, &n)
 		defer func() { r.queries = r.queries[:len(r.queries)-1] }()
@@ -139,6 +145,8 @@ func (r *treeReader) object() treeNode {
 		}
 	}
 	r.flag(r.node, nodeEffects(n.tag))
+	n.varies = r.variables > before
+	r.noteApplied(n)
 	r.noteFolding(n)
 	r.noteTimes(&n)
 	switch n.tag {
@@ -186,8 +194,9 @@ func (r *treeReader) field(n *treeNode, name, value string) {
 	case "opno":
 		r.link(r.node, partNode(parseOID(value)))
 	case "opfuncid":
-		r.useImplied(r.node, parseOID(value))
-		function := r.functionName(parseOID(value))
+		n.operator = parseOID(value)
+		r.useImplied(r.node, n.operator)
+		function := r.functionName(n.operator)
 		n.equates = (strings.HasSuffix(function, "eq") || strings.HasSuffix(function, "ne")) && !strings.Contains(function, "regex")
 	case "resulttype", "consttype", "row_typeid":
 		if n.dataType = parseOID(value); name == "consttype" && n.dataType == typeRegclass {

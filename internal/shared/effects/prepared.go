@@ -70,18 +70,6 @@ func Qualifiers(text []byte, lexing Lexing) map[string]bool {
 	return names
 }
 
-// MayHaveTimes tells whether text has a constant that could be read as a date, a time or an interval.
-// Without one, it means the same in every time zone and style.
-func MayHaveTimes(text []byte, lexing Lexing) bool {
-	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
-	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
-		if t.Kind == sqltext.String && (bytes.ContainsAny(s.Bytes(t), "0123456789") || s.MayMeanNow(t)) {
-			return true
-		}
-	}
-	return false
-}
-
 // PreparedBody returns a PREPARE command with blanks in place of all before the statement that it prepares,
 // so that an error has the same position in both. It returns nil if the text is no such command.
 func PreparedBody(text []byte, lexing Lexing) []byte {

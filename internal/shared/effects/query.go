@@ -81,6 +81,9 @@ func (w *walker) expression(node any) {
 			w.actOn(n, actRead)
 		}
 	case *pg.FuncCall:
+		if w.inCatalog && w.inSQLFunction {
+			w.noteApplied(n)
+		}
 		gets := len(w.Gets)
 		if w.call(n); w.readsListedSetting(n) {
 			w.Gets = w.Gets[:gets]

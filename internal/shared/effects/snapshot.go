@@ -111,6 +111,8 @@ type facts struct {
 	Uses      []nodeID    `json:"u,omitempty"`
 	Changes   []string    `json:"x,omitempty"` // see walker.change
 
+	Applies []application `json:"ap,omitempty"` // in the body or the defaults of a function, or in what a backend keeps of a type or a table; see Kept
+
 	Guessed    []nodeID     `json:"-"` // those of Uses that the computed name of a write's target may mean, as often as they are there for that
 	DeclaredIn []declaredIn `json:"-"`
 	AfterRole  []nodeID     `json:"-"` // those of a PL/pgSQL body's Uses that may follow its own change of the role

@@ -110,18 +110,17 @@ func TestComputedNamesOfSettings(t *testing.T) {
 	}
 }
 
-func TestWhatAPlanCanKeep(t *testing.T) {
+func TestWhichStatementsHaveAPolicy(t *testing.T) {
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		conn, _ := fixtureFor(t, version).newDatabase(t, "")
 		execute(t, conn, dependencySchema)
 		a := AnalyzerOf(t, load(t, conn))
-		for text, want := range map[string][2]bool{
-			"select * from jobs": {}, "update stamped set tries = 1": {}, "select * from late": {},
-			"select today()": {true, false}, "select newest()": {true, false}, "select * from missing": {true, false},
-			"select * from tenants": {false, true}, "delete from tenants where id = 1": {false, true},
+		for text, want := range map[string]bool{
+			"select * from jobs": false, "update stamped set tries = 1": false, "select * from late": false, "select today()": false,
+			"select * from tenants": true, "delete from tenants where id = 1": true,
 		} {
-			if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; [2]bool{st.Embeds, st.Secured} != want {
-				t.Errorf("%s: Embeds is %v, and Secured %v", text, st.Embeds, st.Secured)
+			if st := a.Analyze([]byte(text), Lexing{}).Statements[0]; st.Secured != want {
+				t.Errorf("%s: Secured is %v", text, st.Secured)
 			}
 		}
 	})

@@ -1,7 +1,6 @@
 package effects
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -75,13 +74,13 @@ func (w *walker) setOffBy(function *node) (uses []nodeID) {
 }
 
 // SchemaOf returns the schema in which a search path finds one of Statement.Declares, or nothing
-// if the path has no say in that. An empty path is taken for PostgreSQL's default.
+// if the path has no say in that. An empty path is the server's, where that is not known.
 func (a *Analyzer) SchemaOf(name, path string) string {
 	n := a.catalog.named(name)
 	if !n.several() {
 		return ""
 	}
-	for schema := range strings.SplitSeq(a.KnownSchemas(cmp.Or(path, "public")), ",") {
+	for schema := range strings.SplitSeq(a.KnownSchemas(path), ",") {
 		if slices.ContainsFunc(n.relations, func(r *relation) bool { return r.Schema == schema }) {
 			return schema
 		}

@@ -16,9 +16,9 @@ const actUpkeep = firstRankSlot - 1
 
 const statisticsQuery = `select stxrelid, stxexprs from pg_statistic_ext where stxrelid WANTED and stxexprs is not null order by stxrelid, oid`
 
-// index takes the expressions of one, which a write computes too.
+// index takes the expressions of one, which a write computes too. Any use of the table has them planned.
 func (l *loader) index(r row) {
-	l.check(r)
+	l.addPlannedTree(l.action(r.oid(0), actCheck), r[1], l.action(r.oid(0), actRead), l.action(r.oid(0), actUpkeep))
 	l.upkeep(r)
 }
 

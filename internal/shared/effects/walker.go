@@ -101,6 +101,7 @@ type walker struct {
 	written       *pg.RangeVar // the target of the statement that is being analysed, also within code
 	inTarget      bool         // act has been given that
 	switched      []Switch
+	kept          *Kept
 	inDDL         bool
 	needsItsBlock bool           // see noteOtherTables
 	textInSight   bool           // see splicesInSight
@@ -309,7 +310,7 @@ func (w *walker) finish() Statement {
 		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off
 	}
 	s.Fetches, s.Unseen, s.Switched = s.Flags&fetches != 0, s.Flags&unseen != 0, w.switched
-	s.Embeds, s.Secured = s.Flags&(inlinable|immutable|Opaque) != 0, s.Flags&secured != 0
+	s.Secured, s.Kept = s.Flags&secured != 0, w.kept
 	s.Flags &^= runsCode | heldCursor | lists | setsAny | fetches | immutable | inlinable | secured | unseen
 	w.settleNeeds(&s)
 	s.SplicesGiven = s.Splices && w.textInSight

@@ -40,10 +40,11 @@ func isLoneWrite(first *effects.Query, simple, input []byte) bool {
 	return runs
 }
 
-// IsOneRun reports whether the input begins with a whole request that runs one statement to its end, in the unnamed portal.
+// IsOneRun reports whether the input begins with a whole request that runs one statement to its end, in the unnamed portal,
+// and prepares none under a name. Only the report at a Sync tells under which settings that has been parsed.
 func IsOneRun(input []byte) bool {
 	portal, runs := oneRun(input)
-	return runs && len(portal) == 0
+	return runs && len(portal) == 0 && (input[0] != wire.Parse || input[wire.HeaderSize] == 0)
 }
 
 // oneRun is that for any portal.

@@ -3,7 +3,6 @@ package prepared
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
@@ -28,7 +27,34 @@ type Context struct {
 }
 
 // Unrevised is the statements that have been parsed under a change that the backend has yet to report.
-type Unrevised struct{ list []*session.Statement }
+// A reload is such a change too, and nothing announces it.
+type Unrevised struct {
+	list []*session.Statement
+	from int // 1 and the mark in the session's statements ahead of the first that a backend has parsed since it last reported
+}
+
+// Sent comes before the session is given a statement that its backend is about to parse.
+func (u *Unrevised) Sent(to *session.Statements) {
+	if u.from == 0 {
+		u.from = 1 + to.Mark()
+	}
+}
+
+// Reloaded corrects those for the values that the backend has now reported, and that are no doing of the session's. It yields each that it changes.
+func (u *Unrevised) Reloaded(in *session.Statements, reported *session.Parameters, own *session.Delta, revised func(*session.Statement)) {
+	if u.from == 0 {
+		return
+	}
+	for st := range in.PutSince(u.from - 1) {
+		if st.Parsed == nil || st.Parsed.ParseHash == reported.ParseHash {
+			continue
+		}
+		st.Parsed = st.Parsed.Restored(reported, func(name string) bool {
+			return !own.Touches(func(changed string) bool { return changed == name })
+		})
+		revised(st)
+	}
+}
 
 // Add takes a new one.
 func (u *Unrevised) Add(st *session.Statement) { u.list = append(u.list, st) }
@@ -41,7 +67,7 @@ func (u *Unrevised) Revise(reported *session.Parameters) {
 	for _, st := range u.list {
 		st.Parsed = reported
 	}
-	u.list = nil
+	*u = Unrevised{}
 }
 
 // MayShare reports whether what a new statement means can be told from here, if no name can mean an object of its session's own.
@@ -52,14 +78,8 @@ func (c *Context) MayShare(st *session.Statement) bool {
 	return !c.Delta.Touches(outline.AffectsParsing) && (len(stmts) != 1 || stmts[0].Kind != effects.Execute) && !readsClock
 }
 
-// Share gives it the alias that it has in common with other sessions'. parsed says that a server will check its Parse, as the session's role.
-func (c *Context) Share(st *session.Statement, parsed bool) {
-	context := st.Parsed.ParseHash + c.Parsing
-	if st.Loose = parsed && len(st.Query.Statements) == 1 && !embeds(st.Query); st.Loose {
-		context -= c.immaterial(st)
-	}
-	st.Share(context)
-}
+// Share gives it the alias that it has in common with the statements of sessions that have the same role, search path and settings for parsing.
+func (c *Context) Share(st *session.Statement) { st.Share(st.Parsed.ParseHash + c.Parsing) }
 
 // KeepApart gives it one of its own instead, by a number that is never used again.
 func (c *Context) KeepApart(st *session.Statement, serial uint64) {
@@ -130,32 +150,6 @@ func (c *Context) mayFollowQuery(st *session.Statement) bool {
 	})
 }
 
-func embeds(q *effects.Query) bool {
-	return q.Statements[0].Embeds || q.Statements[0].Kind != effects.Plain
-}
-
-// immaterial returns the part of a statement's context that cannot change its plan, so that sessions which differ only there share one.
-func (c *Context) immaterial(st *session.Statement) (hash uint64) {
-	add := func(name string) {
-		if value, has := c.Eager.Get(name); has {
-			hash += session.HashPair(name, value)
-		}
-	}
-	if !effects.MayHaveTimes(st.Text, st.Parsed.Lexing) {
-		for _, name := range [...]string{"DateStyle", "IntervalStyle", "TimeZone"} {
-			hash += session.HashPair(name, st.Parsed.Get(name))
-			add(strings.ToLower(name))
-		}
-	}
-	// The server checks privileges at each run. It would plan again for a role that has policies, or a schema, of its own.
-	for _, name := range outline.Identity {
-		if role, has := c.Eager.Get(name); has && !st.Query.Statements[0].Secured && c.Analyzer.KnownSchemas(`"`+role+`"`) == "" {
-			add(name)
-		}
-	}
-	return hash
-}
-
 // Changed lists the settings that may differ from when st was first parsed.
 func (c *Context) Changed(st *session.Statement) (names []string) {
 	now := c.Reported
@@ -185,7 +179,7 @@ func (c *Context) AsRunNow(st *session.Statement, catalog uint64) *session.State
 		return st
 	case c.parsesUnseen():
 		now = 0
-	case c.quietChanges(st) != nil, st.Loose && embeds(st.Query):
+	case c.quietChanges(st) != nil:
 		now += c.Parsing + 1
 	case now == st.Parsed.ParseHash:
 		return st

@@ -26,6 +26,7 @@ type compiled struct {
 	path    Choice // among several types of a name
 	role    Choice // where that has a say in it
 	dialect Choice // see Request.dialect
+	kept    kept
 
 	found    map[string]Choice          // see lookups
 	meanings map[string]effects.Meaning // of the names, when it may first have looked them up
@@ -95,8 +96,11 @@ func (r *Request) roleChooses(names []string) bool {
 // suits reports whether the session may run the functions that the backend has compiled.
 // One that is about to be pinned shares nobody's, since it may yet change its path and could not move then.
 func (c *compiled) suits(r *Request, stmts []effects.Statement) bool {
-	pins := r.Source.Movable() && slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Flags&(effects.Acquires|effects.Opaque) != 0 })
-	return c.path.IsFreeFor(r.User) || !pins && c.path.is(r.pathForTypes(stmts)) && (c.role.hash == 0 || c.role.is(r.roleForTypes(stmts)))
+	return c.path.IsFreeFor(r.User) || !r.aboutToPin(stmts) && c.path.is(r.pathForTypes(stmts)) && (c.role.hash == 0 || c.role.is(r.roleForTypes(stmts)))
+}
+
+func (r *Request) aboutToPin(stmts []effects.Statement) bool {
+	return effects.AnyOf(stmts, effects.Acquires|effects.Opaque) && r.Source.Movable()
 }
 
 // isCurrent reports whether the types that other sessions have left in the backend's functions are good for this one.
@@ -120,8 +124,10 @@ func (c *compiled) isCurrent(r *Request) bool {
 
 func (c *compiled) hasOthersTypes(u *User) bool { return len(c.meanings) > 0 && c.declarer != u }
 
-// IsFreeFor reports whether no other session has left the backend a compiled function.
-func (c *compiled) IsFreeFor(u *User) bool { return c.dialect.IsFreeFor(u) && !c.hasOthersTypes(u) }
+// IsFreeFor reports whether no other session has left the backend a compiled function or a kept expression.
+func (c *compiled) IsFreeFor(u *User) bool {
+	return c.dialect.IsFreeFor(u) && !c.hasOthersTypes(u) && c.kept.isFreeFor(u)
+}
 
 // retyping is how a migration began that has had to be refused. Its tool will most likely try again, in a new session.
 type retyping struct {
@@ -210,12 +216,13 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 		b.Taint()
 		r.User.compilesAnew = true
 	case c.mustRetype(r, stmts), compiles && c.suits(r, stmts) && c.findsOthers(r, stmts), foresees && switches && !c.IsFreeFor(r.User) && r.Source.Movable(),
-		switches && b.meetsOthersCode(r, stmts),
+		switches && b.meetsOthersCode(r, stmts), c.kept.misleads(r, stmts), foresees && !onlySets && c.kept.mayMislead(r, stmts),
 		(foresees && !onlySets || runsCode) && !c.speaks(r), r.User.compilesAnew && foresees && !c.IsFreeFor(r.User):
 		r.User.compilesAnew = true
 	case foresees && b.wouldLikeFresh(r, stmts):
 		r.Needs.likesFresh = true
 	case !foresees && !compiles || c.suits(r, stmts):
+		c.kept.note(r, stmts)
 		if c.noteDeclared(r, declares); compiles {
 			c.noteFound(r, stmts)
 			if c.path.Note(r.User, r.pathForTypes(stmts)); r.roleChooses(declares) {
@@ -231,7 +238,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 				b.MakePrivate()
 			}
 		}
-		r.User.compilesAnew = r.User.compilesAnew && !foresees && (r.Started || !runsCode)
+		r.User.compilesAnew = r.User.compilesAnew && !foresees && (r.Started || !runsCode && !r.keeps(stmts))
 		return flow.Step{}
 	case !r.Source.Movable():
 		b.Taint()
@@ -298,7 +305,7 @@ func (r *Request) lookups(stmts []effects.Statement) iter.Seq2[string, uint64] {
 					}
 				}
 				if schemas == nil {
-					schemas = []string{analyzer.SchemaOf(st.Declares[j], r.Standing("search_path"))}
+					schemas = []string{analyzer.SchemaOf(st.Declares[j], r.Server.Path())}
 				}
 				slices.Sort(schemas)
 				if !yield(st.Declares[j], session.HashPair("", strings.Join(slices.Compact(schemas), ","))|2) {

@@ -28,7 +28,8 @@ const (
 )
 
 // shownBy lists the traits of the code whose plans hold each aspect. Any code's hold the first.
-var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
+// A query may read a view, which can have any constant, and the zone also decides what an abbreviation means.
+var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone | effects.PlansQuery | effects.FoldsSetting, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
 
 // codePlans is what a backend's were made under.
 type codePlans struct {
@@ -113,8 +114,9 @@ func (r *Request) standingAspect(of Aspect) uint64 {
 }
 
 // present is standingAspect after the transaction's changes.
-func (p *codePlans) present(r *Request, of Aspect) uint64 {
-	hash := r.standingAspect(of)
+func (p *codePlans) present(r *Request, of Aspect) uint64 { return p.changed(r.standingAspect(of), of) }
+
+func (p *codePlans) changed(hash uint64, of Aspect) uint64 {
 	for _, c := range p.changes {
 		if c.of == of && c.value == 0 {
 			return UnknownChoice
@@ -123,6 +125,18 @@ func (p *codePlans) present(r *Request, of Aspect) uint64 {
 		}
 	}
 	return hash
+}
+
+// Role identifies that of a session with those settings, whose transaction may have changed it. It is zero if it is not known.
+func (b *Backend) Role(standing *Aspects, changed bool) uint64 {
+	before := standing[ofRole] | 2
+	if !changed {
+		return before
+	}
+	if now := b.plans.changed(before, ofRole); now != UnknownChoice && now != before {
+		return now
+	}
+	return 0
 }
 
 // noteChanges follows a statement, and reports whether it changes a setting that a plan can hold. A second change of one is not followed.

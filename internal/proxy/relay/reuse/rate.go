@@ -54,7 +54,7 @@ func (b *Backend) rateWarmth(r *Request, o Offer, a Asker, pooled *pool.Backend)
 	has, named := a.Has(pooled)
 	another := !o.SameSchemas && (!o.Last || !a.Migrating()) // a migration would soil each tenant's in turn
 	switch rating := b.spares(r, a); {
-	case !b.compiled.suits(r, nil), !b.compiled.speaks(r):
+	case !b.compiled.suits(r, nil), !b.compiled.speaks(r), b.compiled.kept.mayMislead(r, nil):
 		return unsuited
 	case rating > 0:
 		return ofTenantAndWarm + rating

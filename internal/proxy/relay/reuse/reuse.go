@@ -120,6 +120,10 @@ type Server interface {
 	MayStartOver() bool
 	// Planning identifies the session's settings and the server's configuration, as far as a plan can hold them.
 	Planning(of Aspect) uint64
+	// Path returns the search path with which the transaction began. It is empty if that is the server's, and is not known.
+	Path() string
+	// Configured identifies the server's value of a setting.
+	Configured(name string) int64
 	// RunsAsWritten reports whether the statement at the cursor runs as its text says, and to its end.
 	RunsAsWritten(bind []byte) bool
 	// Computed returns how the names begin that the transaction has computed for settings.

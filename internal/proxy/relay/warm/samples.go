@@ -80,7 +80,7 @@ func (all *Samples) Count(key uint64, version effects.Version, take func() *Samp
 
 // Suits reports whether a statement of that size runs nothing at its Parse, and means the same on a standby.
 func Suits(fx *effects.Statement, size int) bool {
-	return fx.Kind == effects.Plain && fx.Flags&notSampled == 0 && !fx.ParseDraws && !fx.Unseen && size <= largestSample
+	return fx.Kind == effects.Plain && fx.Flags&notSampled == 0 && !fx.ParseDraws && !fx.Unseen && fx.Kept == nil && size <= largestSample
 }
 
 // New returns a sample of such a statement, or nil. values is its Bind after the names. parsing is the session's
