@@ -17,7 +17,7 @@ func SpellCurrvals(text []byte, scope effects.Scope, wanted func(sequence uint32
 	if len(text) > longestSpelt {
 		return nil
 	}
-	tree, m := parse(text, scope.Lexing), &planner{Plan: &Plan{}}
+	tree, m := parse(text, scope.Lexing), &planner{Plan: &Plan{scope: scope}}
 	if tree == nil || !evaluates(tree) {
 		return nil
 	}
@@ -38,5 +38,5 @@ func SpellCurrvals(text []byte, scope effects.Scope, wanted func(sequence uint32
 	if !m.changed {
 		return nil
 	}
-	return deparseExactly(tree)
+	return deparseExactly(tree, scope.Lexing)
 }

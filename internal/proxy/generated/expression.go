@@ -306,7 +306,7 @@ func (m *planner) onlyScalars(expressions []*pg.Node) bool {
 			}
 		}
 	}
-	return true
+	return m.scope.KeepsCount(expressions)
 }
 
 func (l *level) function(name string, n *pg.FuncCall) form {

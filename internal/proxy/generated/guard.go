@@ -39,7 +39,7 @@ func Guarded(text []byte, lexing effects.Lexing, tables []string, xids string) [
 	if guards == 0 || guards > mostGuards {
 		return nil
 	}
-	return deparseExactly(tree)
+	return deparseExactly(tree, lexing)
 }
 
 // guard adds a term to a condition, which stays whole for the planner. The term's error cannot be raised before there is a row.

@@ -21,6 +21,7 @@ type insertion struct {
 	// rows has the expressions of each row of VALUES. For a query it has one row, which is to be computed from the query's.
 	rows    [][]*pg.Node
 	query   *pg.SelectStmt
+	spreads bool  // a function in VALUES may return a set, so nothing tells how many rows there are
 	unshown []int // the columns whose values only a later query may have
 	fills   bool  // a value has been put into rows
 }
@@ -62,6 +63,7 @@ func (in *insertion) spellOut() bool {
 		for _, row := range from.ValuesLists {
 			in.rows = append(in.rows, slices.Clone(row.GetList().Items))
 		}
+		in.spreads = len(in.rows) == 1 && !in.scope.KeepsCount(in.rows[0]) // the server allows none in a longer list
 	default:
 		in.query, in.rows = from, [][]*pg.Node{nil}
 		for i := range max(len(in.stmt.Cols), len(plainTargets(from))) {
@@ -149,7 +151,7 @@ func (in *insertion) sourceInFrom(column *pg.Node) *source {
 		}
 		item := from[0].GetRangeSubselect()
 		inner, of := item.GetSubquery().GetSelectStmt(), lastName(fields[:len(fields)-1])
-		if inner == nil || item.Lateral || item.Alias.GetColnames() != nil || inner.FromClause != nil || of != "" && of != item.Alias.GetAliasname() {
+		if inner == nil || item.Lateral || item.Alias.GetColnames() != nil || !in.oneRow(inner) || of != "" && of != item.Alias.GetAliasname() {
 			continue
 		}
 		for _, target := range inner.TargetList {
@@ -182,6 +184,9 @@ func (in *insertion) keepColumn(i int) {
 	conditional := slices.ContainsFunc(sources, func(s *source) bool { return s != nil && s.conditional })
 	doubtful := conditional || in.mayUpdateInstead(in.columns[i].Name)
 	switch {
+	case in.spreads:
+		in.showsUnkept = in.showsUnkept || len(values) > 0
+		return
 	case len(values) == 0 && conditional,
 		slices.ContainsFunc(sources, func(other *source) bool { return other != nil && !other.like(s) }):
 		return

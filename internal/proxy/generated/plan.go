@@ -169,7 +169,7 @@ func (p *Plan) Make() {
 		}
 	}
 	if m.changed {
-		if p.rewritten = deparseExactly(tree); p.rewritten == nil {
+		if p.rewritten = deparseExactly(tree, p.scope.Lexing); p.rewritten == nil {
 			p.failed = true
 			return
 		}

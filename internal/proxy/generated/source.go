@@ -203,7 +203,7 @@ func (m *planner) keepCalls(calls []call) {
 
 // sureToDraw notes a query that is just a call of nextval, whose value has not been shown.
 func (m *planner) sureToDraw(n *pg.SelectStmt) {
-	if targets := plainTargets(n); len(targets) == 1 && len(m.shown.rows) == 0 && oneRow(n) {
+	if targets := plainTargets(n); len(targets) == 1 && len(m.shown.rows) == 0 && m.oneRow(n) {
 		if s := m.sourceOf(targets[0]); s != nil && !s.conditional && len(s.sequences) == 1 {
 			m.sure = s.sequences
 		}

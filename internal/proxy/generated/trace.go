@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"holdfast/internal/shared/effects"
 )
@@ -98,14 +99,15 @@ func (l *level) selection(n *pg.SelectStmt, once, top bool) form {
 	first := len(l.found)
 	columns := q.columns(n.TargetList)
 	for i := first; i < len(l.found); i++ {
-		l.found[i].inWith, l.found[i].inTable = !top, top && !oneRow(n)
+		l.found[i].inWith, l.found[i].inTable = !top, top && !l.oneRow(n)
 	}
 	return rowOf(columns).loosened(!keepsRows)
 }
 
-// oneRow reports whether a query gives just one, unless a function returns a set.
-func oneRow(n *pg.SelectStmt) bool {
-	return n.FromClause == nil && n.WhereClause == nil && n.HavingClause == nil && n.LimitCount == nil && n.LimitOffset == nil
+// oneRow reports whether a query surely gives just one: it is a list of columns and nothing else.
+func (m *planner) oneRow(n *pg.SelectStmt) bool {
+	bare := &pg.SelectStmt{TargetList: n.TargetList, WithClause: n.WithClause, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT, Op: pg.SetOperation_SETOP_NONE}
+	return proto.Equal(n, bare) && m.scope.KeepsCount(n.TargetList)
 }
 
 // add takes an item of FROM.

@@ -3,6 +3,7 @@ package generated
 import (
 	"bytes"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,15 +12,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 )
 
 // longestText is the longest that is rewritten. The fleet waits for a replay, and a megabyte takes about a second.
 const longestText = 1 << 20
 
-// parse returns the tree of a single statement, or nil. The parser knows only UTF-8 and standard strings.
+// parse returns the tree of a single statement, or nil unless the server surely reads it as the parser does, which knows only UTF-8 and standard strings.
 func parse(text []byte, lexing effects.Lexing) *pg.Node {
 	if len(text) == 0 || len(text) > longestText || lexing.BackslashEscapes && bytes.IndexByte(text, '\\') >= 0 ||
-		!effects.IsASCII(text) && (lexing.Encoding != "UTF8" || !utf8.Valid(text)) {
+		!effects.IsASCII(text) && (lexing.Encoding != "UTF8" || !utf8.Valid(text)) || escapesBytes(text) {
 		return nil
 	}
 	result, err := effects.Parse(string(hideReturningWith(text)))
@@ -27,6 +29,20 @@ func parse(text []byte, lexing effects.Lexing) *pg.Node {
 		return nil
 	}
 	return result.Stmts[0].Stmt
+}
+
+// highByte is an escape for one that is not ASCII.
+var highByte = regexp.MustCompile(`[^\\](\\\\)*\\([2367][0-7][0-7]|x[89a-fA-F][[:xdigit:]])`)
+
+// escapesBytes reports whether a string has one. It stands for a byte of the database's encoding, whatever the client's is.
+func escapesBytes(text []byte) bool {
+	s := sqltext.Scanner{Text: text}
+	for t := s.Code(); t.Kind != sqltext.End && t.Kind != sqltext.Bad; t = s.Code() {
+		if t.Kind == sqltext.String && text[t.Start]|0x20 == 'e' && highByte.Match(s.Bytes(t)) {
+			return true
+		}
+	}
+	return false
 }
 
 // parseExpression is for SQL of the proxy's own.
@@ -40,10 +56,11 @@ func deparse(tree *pg.Node) []byte {
 	return showReturningWith([]byte(text))
 }
 
-// deparseExactly returns nil unless the text gives the same tree again. The library can leave out parentheses.
-func deparseExactly(tree *pg.Node) []byte {
+// deparseExactly returns nil unless the text gives the same tree again, as the session's server will read it.
+// The library can leave out parentheses, and writes the character for an escape in UTF-8.
+func deparseExactly(tree *pg.Node, lexing effects.Lexing) []byte {
 	text := deparse(tree)
-	if again := parse(text, effects.Lexing{Encoding: "UTF8"}); again == nil || !proto.Equal(unplaced(again), unplaced(tree)) {
+	if again := parse(text, lexing); again == nil || !proto.Equal(unplaced(again), unplaced(tree)) {
 		return nil
 	}
 	return text

@@ -94,7 +94,7 @@ func TestTextsKeepTheirMeaning(t *testing.T) {
 
 func TestReturningWithSurvivesTheParser(t *testing.T) {
 	tree := parse([]byte(`delete from t returning with (OLD as new, new as "N") "N".id, 'returning with (x)'`), effects.Lexing{})
-	if got, want := string(deparseExactly(tree)), `DELETE FROM t RETURNING WITH (old AS new, new AS "N") "N".id, 'returning with (x)'`; got != want {
+	if got, want := string(deparseExactly(tree, effects.Lexing{})), `DELETE FROM t RETURNING WITH (old AS new, new AS "N") "N".id, 'returning with (x)'`; got != want {
 		t.Errorf("got %s", got)
 	}
 }

@@ -152,10 +152,40 @@ func (w *walker) mayChangeCount(node any) bool {
 	return !scalarFunctions[name] || len(w.find(name).functions) > 0
 }
 
+// mayReturnSet looks at a node apart from its children. A function can also be called as a field, as in (tags).unnest, or by an operator.
 func (w *walker) mayReturnSet(node any) bool {
-	_, name := w.qualified(asCall(node).GetFuncname())
-	return name != "" && (setFunctions[name] || builtinInputs[name] == catalogRows ||
-		slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).ReturnsSet || !w.catalog.TellsVetoes }))
+	var names []*pg.Node
+	switch n := node.(type) {
+	case *pg.FuncCall:
+		names = n.Funcname[len(n.Funcname)-1:]
+	case *pg.ColumnRef:
+		names = n.Fields[1:]
+	case *pg.A_Indirection:
+		names = n.Indirection
+	case *pg.A_Expr:
+		_, operator := w.qualified(n.Name)
+		return w.anyActs(w.catalog.operators[operator])
+	}
+	return slices.ContainsFunc(names, func(part *pg.Node) bool {
+		name := w.src.resolve(part.GetString_().GetSval())
+		return name != "" && (setFunctions[name] || inputFlags(name, false) != 0 && name != "pg_get_serial_sequence" ||
+			slices.ContainsFunc(w.find(name).functions, func(f object) bool { return w.catalog.unit(f.Node).ReturnsSet || !w.catalog.TellsVetoes }))
+	})
+}
+
+// KeepsCount reports whether some expressions surely give one value for each row of their query. Those of a subquery have their own rows.
+func (s Scope) KeepsCount(expressions []*pg.Node) bool {
+	w, keeps := walker{analysis: newAnalysis(s.catalog), src: &source{}}, true
+	var visit func(node any)
+	visit = func(node any) {
+		if keeps = keeps && !w.mayReturnSet(node); keeps && !is[*pg.SelectStmt](node) {
+			eachChild(node, visit)
+		}
+	}
+	for _, e := range expressions {
+		visit(e)
+	}
+	return keeps
 }
 
 // guardOf returns the WHERE of an INSERT ... SELECT that has no FROM. It lets all of the rows in or none, and the count tells which.
