@@ -132,7 +132,7 @@ func (w *walker) noteDependency(tree *pg.Node) {
 		if w.lean(l); l.flags&leans != 0 || w.onlyCounted != nil {
 			w.noteFreshChoice(tree)
 		}
-		if c := w.onlyCounted; c != nil && c.action != actRead && slices.Contains(w.Uses, ranksFresh) {
+		if c := w.onlyCounted; c != nil && c.action != actRead && (l.flags&leans != 0 || slices.Contains(w.Uses, ranksFresh)) {
 			w.ifCut.add(w.leaningOfUncounted(*c))
 		}
 		if tree.GetExplainStmt().GetQuery().GetExecuteStmt() != nil {
@@ -234,6 +234,10 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 	var inserted *pg.RangeVar
 	var tested *pg.SelectStmt // by EXISTS or IN, to which it is all one which rows its LIMIT takes
 	shown := len(parts) == 1 && showsOnly(parts[0].GetSelectStmt())
+	unordered := map[any]bool{} // the queries and subqueries to whose lists any order will do
+	if len(parts) == 1 {
+		unordered = w.onlyReturned(parts[0].GetSelectStmt())
+	}
 	var visit func(node any)
 	visit = func(node any) {
 		defer func(outer bool) { choosing = outer }(choosing)
@@ -260,14 +264,23 @@ func (w *walker) leaning(choosing bool, parts ...*pg.Node) (l leaning) {
 			if n != inserted && !w.cteReads[n] {
 				l.add(w.leaningOnScan(n, AnyChange, NewKey))
 			}
+		case *pg.A_Expr:
+			if n.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY || n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL {
+				unordered[n.Rexpr.GetSubLink()] = true
+			}
+		case *pg.A_Indirection:
+			delete(unordered, n.Arg.GetSubLink())
 		case *pg.SubLink:
+			if !unordered[n] && w.listsByChance(n) {
+				flags |= wavers
+			}
 			if choosing = true; n.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK || n.SubLinkType == pg.SubLinkType_ANY_SUBLINK && n.OperName == nil && sortsAll(n.Subselect.GetSelectStmt()) {
 				tested = n.Subselect.GetSelectStmt()
 			}
 		case *pg.RangeSubselect, *pg.CommonTableExpr:
 			choosing = true
 		case *pg.SelectStmt:
-			if limits(n) && (n != tested || len(n.LockingClause) > 0) && !w.limitIsSure(n) {
+			if limits(n) && (n != tested || len(n.LockingClause) > 0) && !w.limitIsSure(n) || w.goesByOrder(n, !unordered[n]) {
 				flags |= wavers
 			}
 			if flags |= w.chanceIn(n.WhereClause); !choosing {
@@ -392,7 +405,7 @@ func storedDependency(field, value string) Flags {
 	case field == "relid" && value != "0":
 		return leans
 	case (field == "limitCount" || field == "limitOffset" || field == "tablesample") && value == "{",
-		field == "waitPolicy" && value != "0", field == "hasDistinctOn" && value == "true":
+		field == "waitPolicy" && value != "0", (field == "hasDistinctOn" || field == "hasWindowFuncs") && value == "true":
 		return wavers
 	}
 	return 0

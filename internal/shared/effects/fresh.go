@@ -49,7 +49,6 @@ var orderings = setOf("< <= > >= BETWEEN")
 func (w *walker) noteFreshChoice(tree *pg.Node) {
 	var tables []*unit
 	var tests []*pg.A_Expr
-	var sorted []*pg.Node
 	var renamed []*pg.ResTarget
 	contains([]*pg.Node{tree}, func(node any) bool {
 		switch n := node.(type) {
@@ -64,12 +63,7 @@ func (w *walker) noteFreshChoice(tree *pg.Node) {
 				periods := pg.MakeListNode(n.Args)
 				tests = append(tests, &pg.A_Expr{Name: n.Funcname, Lexpr: periods, Rexpr: periods})
 			}
-		case *pg.WindowDef:
-			sorted = append(sorted, n.OrderClause...)
 		case *pg.SelectStmt:
-			if limits(n) {
-				sorted = append(sorted, n.SortClause...)
-			}
 			for _, target := range n.TargetList {
 				renamed = append(renamed, target.GetResTarget())
 			}
@@ -89,20 +83,17 @@ func (w *walker) noteFreshChoice(tree *pg.Node) {
 		isAlias := w.columnWhoseName(func(name string) bool { return aliases[name] })
 		return func(node any) bool { return isOwn(node) || isAlias(node) }
 	}
-	isTime, isGenerated := columnThat(w.catalog.holdsTime), columnThat((*unit).generates)
-	if contains(sorted, isTime) || contains(sorted, columnThat((*unit).makesUUID)) { // new ids keep their order
+	c := freshChoice{walker: w, isTime: columnThat(w.catalog.holdsTime), isUUID: columnThat((*unit).makesUUID), isGenerated: columnThat((*unit).generates)}
+	if c.search(tree); c.ranks {
 		w.use(ranksFresh)
+	}
+	if c.byOwn {
+		w.Flags |= byChance
 	}
 	for _, test := range tests {
 		sides := []*pg.Node{test.Lexpr, test.Rexpr}
-		if contains(sides[1:], w.mayBeStored) && contains(sides[:1], w.mayBeStored) && contains(sides, isTime) {
+		if contains(sides[1:], w.mayBeStored) && contains(sides[:1], w.mayBeStored) && contains(sides, c.isTime) {
 			w.use(comparesTimes)
-		}
-		if _, operator := w.qualified(test.Name); operator == "=" || operator == "<>" {
-			sides = slices.DeleteFunc(sides, func(side *pg.Node) bool { return side.GetColumnRef() != nil || side.GetSubLink() != nil })
-		}
-		if contains(sides, isTime) || contains(sides, isGenerated) {
-			w.use(ranksFresh)
 		}
 	}
 }
@@ -246,7 +237,7 @@ func (w *walker) freshUse() (use FreshUse) {
 		use = StoresClock | StoresFresh | StoresWallClock
 	case w.Flags&TransactionTime != 0:
 		use = StoresClock | StoresFresh
-	case len(w.Sequences) > 0 || w.top.MakesUUID:
+	case len(w.Sequences) > 0 || w.top.MakesUUID || w.Flags&ReadsSequence != 0:
 		use = StoresFresh
 	}
 	for _, column := range w.reached.ranked {

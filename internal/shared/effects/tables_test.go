@@ -179,6 +179,21 @@ const restsOn = `insert into heap select id, 1 from jobs -> jobs
 	update counters set live = now() between at and $1 where id = 1 -> chance
 	update jobs set due = case when tries > 1 then now() end where id = 1 returning due < now() -> own
 	insert into heap select count(*) filter (where due < now()) from jobs -> chance
+	delete from jobs where id in (select id from (select id, row_number() over (partition by state) n from jobs) j where n > 1) -> chance
+	delete from jobs where id in (select id from (select id, row_number() over (partition by state order by id) n from jobs) j where n > 1) -> jobs
+	delete from jobs where id in (select id from (select id, rank() over (order by tries) n from jobs) j where n > 1) -> jobs
+	delete from jobs where id in (select id from (select id, sum(tries) over w n from jobs window w as (rows 1 preceding)) j where n > 1) -> chance
+	delete from jobs where id = (select (array_agg(id))[1] from jobs) -> chance
+	delete from jobs where id = (array(select id from jobs))[1] -> chance
+	delete from heap where id = any(array(select id from jobs)) -> jobs
+	delete from heap where id = any((select array_agg(id order by id) from jobs)::int[]) -> jobs
+	update jobs set state = (select string_agg(v::text, ',') from heap) where id = 1 -> chance
+	update heap set v = length((select string_agg(state, ',' order by id) from jobs)) -> jobs
+	with n as (delete from notes where id = 1 returning *) select json_agg(n), array(select id from n) from n -> members notes
+	with o as (insert into daily default values returning *) delete from jobs where due in (select at from o) -> chance
+	with j as (insert into jobs default values returning id) delete from heap where v in (select id from j) -> chance
+	with j as (insert into jobs default values returning *), k as (select max(id) m from j) delete from heap using k where v = m -> chance
+	with j as (insert into jobs default values returning *) update jobs set state = j.state from j where jobs.id = j.tries -> own
 	delete from soft where v = 1 -> soft
 	update soft set v = 2 where v = 1 returning id -> soft
 	delete from soft where id = 1 -> soft+
@@ -229,6 +244,39 @@ func TestWhichTablesAWriteRestsOn(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each of these writes is followed by whether it may choose its rows by a time or an id of jobs that a replay makes anew.
+const ranking = `delete from orders where at in (select due from jobs) -> true
+	delete from heap where v < all (select id from jobs) -> true
+	delete from heap where v = (select max(id) from jobs) -> true
+	delete from heap where v in (select extract(second from due) from jobs) -> true
+	delete from heap where id in (select j.tries from jobs j join (select 1 due) k using (due)) -> true
+	delete from heap where id in (select tries from jobs natural join pairs) -> true
+	delete from heap where v in (select b from jobs j (a, b)) -> true
+	delete from heap where v in (select n + 1 from (select id as n from jobs) j) -> true
+	delete from heap where v in (select length(j::text) from jobs j) -> true
+	delete from heap where v in (select length(w::text) from (select null::date w union select due from jobs) j) -> true
+	delete from heap where v in (select tries from jobs order by due, id limit 1) -> true
+	with j (a) as (select * from jobs) delete from heap using j where v > a -> true
+	insert into counters (id) select id from jobs on conflict (id) do update set n = 0 -> true
+	delete from heap where v in (select id from jobs where due is null and state = $1) -> false
+	delete from heap using (select * from jobs) j where j.id = heap.id and j.due = $1 -> false
+	delete from heap where exists (select * from jobs where tries > v and jobs.id = any($1)) -> false
+	delete from heap where v = (select id from jobs order by id desc limit 1) -> false
+	update counters set at = (select max(due) from jobs where tries = $1), n = (select count(*) from jobs) where id = $1 -> false
+	insert into orders select id, tries, due + '1 day' from jobs order by due -> false`
+
+func TestWhichWritesChooseByFreshValues(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, tablesSchema)
+	a := AnalyzerOf(t, load(t, conn))
+	for line := range strings.Lines(ranking) {
+		text, want, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+		if got := a.Analyze([]byte(text), Lexing{}).Statements[0].Fresh&RanksFresh != 0; fmt.Sprint(got) != want {
+			t.Errorf("%s: got %t", text, got)
+		}
+	}
 }
 
 // Any statement with an operator has a stand-in among its names, which is a catalog's name too.

@@ -71,7 +71,7 @@ func (d *dependencies) DependencyOf(c Statement) (effects.Dependency, []effects.
 		st = &body[0]
 	}
 	on, tables := st.Dependency, st.RestsOn
-	if st.IfCut != nil && d.stored.rankedBy(st, st.IfCut.RestsOn) { // another's row could make up for one of its own in the count
+	if d.stored.spoilsCount(st) {
 		on, tables = st.IfCut.Dependency, st.IfCut.RestsOn
 	}
 	if c.Unknown {

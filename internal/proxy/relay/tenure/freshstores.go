@@ -28,6 +28,9 @@ func tableBits(tables []effects.TableChanges, settings []effects.Setting) (bits 
 }
 
 func (f *freshStores) add(st *effects.Statement) {
+	if f.mayBeReadBy(st) { // it may copy one into any column, or into a setting
+		f.tables, f.disguised = f.tables|tableBits(st.WritesTo, nil), f.disguised|tableBits(nil, st.Sets)
+	}
 	if f.uses |= st.Fresh; st.Fresh&effects.StoresFresh != 0 {
 		f.tables |= tableBits(st.WritesTo, nil)
 	}
@@ -52,6 +55,16 @@ func (f *freshStores) addBoundTime(st *effects.Statement) {
 // restsOnAny reports whether a statement that rests on some tables, or with nil on all, rests on one of those with these bits.
 func restsOnAny(bits uint64, st *effects.Statement, tables []effects.TableChanges) bool {
 	return bits != 0 && (tables == nil || bits&tableBits(tables, st.Gets) != 0)
+}
+
+// mayBeReadBy reports whether a write rests on a table that has such a value.
+func (f *freshStores) mayBeReadBy(st *effects.Statement) bool {
+	return st.Dependency == effects.OnOtherRows && restsOnAny(f.tables, st, st.RestsOn)
+}
+
+// spoilsCount reports whether a write may choose other rows by those values, of which its count would not tell.
+func (f *freshStores) spoilsCount(st *effects.Statement) bool {
+	return st.IfCut != nil && (f.rankedBy(st, st.IfCut.RestsOn) || st.Fresh&effects.ChoosesUnseen != 0 && f.mayBeReadBy(st))
 }
 
 // rankedBy reports whether such a statement may choose rows by the size of one of those values.
