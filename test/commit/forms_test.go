@@ -169,13 +169,13 @@ var rewritings = []generating{
 		before: []string{"Parse - insert into t (v) values (unnest('{a,b}'::text[])) on conflict do nothing returning id | Bind - - | Execute - 1 | Sync"}},
 	{name: "a set that is written as a field", refused: replay.ShowsGenerated,
 		before: []string{"Query with x as (insert into doc (v) values (('{a,b}'::text[]).unnest) returning u) select u from x limit 1"}},
-	{name: "a set from an operator", refused: replay.RepliesDiffer, before: []string{insertOne, "Query insert into child (parent) values (#^# 2)", "Query select lastval()"},
+	{name: "a set from an operator", refused: replay.HiddenCurrval, before: []string{insertOne, "Query insert into child (parent) values (#^# 2)", "Query select lastval()"},
 		admin: "create function up_to(int) returns setof int language plpgsql as 'begin return query select generate_series(1, $1); end'; create operator #^# (rightarg = int, function = up_to)"},
 	{name: "a set beside a UUID in FROM", refused: replay.RepliesDiffer, before: []string{
 		"Parse - insert into doc (u, v) select u, v from (select gen_random_uuid() u, unnest('{a,b}'::text[]) v) j returning u | Bind - - | Execute - 1 | Sync"}},
 	{name: "an escape in another encoding", refused: replay.ShowsGenerated,
 		before: []string{"Query set client_encoding = latin1", `Query insert into t (v) values (E'caf\u00e9') returning id`}},
-	{name: "an escape for bytes", refused: replay.ShowsGenerated, before: []string{`Query insert into t (v) values (E'caf\303\251') returning id`}},
+	{name: "an escape for bytes", refused: replay.HiddenClock, before: []string{`Query insert into t (v) values (E'caf\303\251') returning id`}},
 }
 
 func TestReplayFindsValuesWithinReplies(t *testing.T) {

@@ -46,14 +46,31 @@ func (v *Values) Admit(p *Plan) replay.Cause {
 		return cause
 	}
 	p.admitted, v.passedDoubtful = true, v.passedDoubtful || p.passedDoubtful
-	if v.passedTime = v.passedTime || p.needsTime; v.keepsTime && v.time.IsZero() {
-		v.time = p.time
-	}
+	v.passedTime = v.passedTime || p.needsTime
 	if v.lends = v.lends || p.lendsClock; p.showsUnkept {
 		v.unkept = replay.ShowsGenerated
 	}
 	v.follow(p)
 	return ""
+}
+
+// Repeat is Admit for a lock statement, which is not run again and gets the replies that it had.
+func (v *Values) Repeat(st *effects.Statement) replay.Cause {
+	if v.Skip(); st.Fresh&effects.StoresWallClock != 0 && (v.madeStamp || v.madeUUID7) {
+		return replay.ValuesReordered
+	}
+	return ""
+}
+
+// FetchRefusal says why SQL's FETCH may not run the portal of a plan. Only an Execute is admitted, and lent the time.
+func (p *Plan) FetchRefusal() replay.Cause {
+	switch {
+	case p == nil || p.admitted && !p.lendsClock:
+		return ""
+	case p.keepsTime:
+		return replay.HiddenClock
+	}
+	return replay.ShowsGenerated
 }
 
 func (v *Values) refusal(p *Plan) replay.Cause {

@@ -12,7 +12,7 @@ import (
 
 // expression gives the steps that one takes. Any that is not listed here may lose or choose a value, and ends its trail.
 func (l *level) expression(n *pg.Node) form {
-	if _, reads := l.readOf(n, l.bind); l.calls && (reads || n.GetTypeCast() == nil && l.sourceOf(n) != nil || l.clockType(n) == wholeTime) {
+	if _, reads := l.readOf(n, l.bind); l.calls && (reads || n.GetTypeCast() == nil && l.sourceOf(n) != nil) {
 		l.found = append(l.found, call{node: n})
 		return leaf(origin{call: n})
 	}
@@ -319,7 +319,7 @@ func (l *level) function(name string, n *pg.FuncCall) form {
 	case "to_json", "row_to_json", "array_to_json":
 		return toJSON(l.expression(args[0]))
 	case "json_strip_nulls":
-		if f := l.expression(args[0]); f.kind == asJSON && len(args) == 1 {
+		if f := l.expression(args[0]); f.kind == asJSON && len(args) == 1 && name != family(name) { // in json, the last of two like keys may go
 			f.sparse = true
 			return f
 		}

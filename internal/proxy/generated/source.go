@@ -185,10 +185,7 @@ func (m *planner) keepCalls(calls []call) {
 		shown.loose = shown.loose && c.inWith // the statement's own calls come after it has chosen its rows
 		values, _ := shown.of(origin{call: c.node})
 		switch s := m.sourceOf(c.node); {
-		case len(values) == 0:
-		case m.time.IsZero() && m.clockType(c.node) == wholeTime:
-			m.time = values[0].time() // a transaction that has not written is not asked for it
-		case s == nil:
+		case len(values) == 0 || s == nil:
 		case s.conditional || !m.shown.completed && !c.inWith && (c.inTable || len(m.reply.fields) > 1): // the portal may have more rows
 			m.showsUnkept = true
 		default:

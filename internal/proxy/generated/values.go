@@ -42,6 +42,10 @@ func generates(st *effects.Statement) bool {
 	return len(st.Sequences) > 0 || st.MakesUUID || st.Fresh&effects.StoresWallClock != 0
 }
 
+func readsClock(st *effects.Statement) bool {
+	return st.Flags&effects.TransactionTime != 0 || st.Fresh&effects.StoresWallClock != 0
+}
+
 // Ticket stands for a statement whose replies are wanted. Those of neighbours are consecutive, and zero is for none.
 type Ticket int32
 
@@ -68,7 +72,9 @@ type Values struct {
 	size       int
 	forgotten  bool
 	disordered bool      // portals have run in another order
-	time       time.Time // of the run that the client knows
+	time       time.Time // of the run that the client knows, as the server has told the proxy: a client could shape any reply of its own
+
+	lockShowsTime bool // a statement that a replay only repeats may have shown the time, so no digest would tell of a new one
 
 	// What a replay keeps. Each costs time and brings refusals, so it waits for a sign that the client has seen such a value.
 	keepsShown, keepsDoubtful, keepsTime bool
@@ -102,6 +108,7 @@ func (v *Values) Skip() { v.gap = true }
 func (v *Values) Note(st Statement) Ticket {
 	e := entry{Statement: st, followsGap: v.gap}
 	v.gap, v.passedTime = false, v.passedTime || st.Effects.Flags&effects.TransactionTime != 0
+	v.lockShowsTime = v.lockShowsTime || st.Effects.Flags&effects.SessionLock != 0 && readsClock(st.Effects)
 	if v.watched--; st.Effects.MakesUUID {
 		v.watched = farthestRead
 	}
@@ -167,6 +174,14 @@ func (v *Values) Completed(t Ticket, tag []byte, end int) {
 // Began takes the attempt's now(), in binary.
 func (v *Values) Began(now []byte) { copy(v.began[:], now) }
 
+// Start returns that, or nil if it has not come.
+func (v *Values) Start() []byte {
+	if v.began == [8]byte{} {
+		return nil
+	}
+	return v.began[:]
+}
+
 // Size returns the memory that is held, in bytes.
 func (v *Values) Size() int { return v.size }
 
@@ -176,9 +191,7 @@ func (v *Values) Forget() { v.entries, v.size, v.forgotten = nil, 0, true }
 // Rewind begins another attempt. told is how much of the last one's output the client has, or zero if that never caught up with it.
 func (v *Values) Rewind(told int) {
 	if told > 0 && !v.keepsTime {
-		if v.time = (time.Time{}); v.began != [8]byte{} {
-			v.time = value{data: v.began[:], binary: true}.time()
-		}
+		v.time, v.keepsTime = value{data: v.Start(), binary: true}.time(), v.lockShowsTime
 	}
 	for i := range v.entries {
 		e := &v.entries[i]

@@ -5,6 +5,7 @@ import (
 
 	"holdfast/internal/proxy/relay/advisory"
 	"holdfast/internal/proxy/relay/exchange"
+	"holdfast/internal/proxy/relay/failure"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
@@ -39,7 +40,7 @@ func (s *Session) lockStepOf(stmts []effects.Statement, bind []byte) *advisory.S
 }
 
 // answersLockStatement is command for a session that has outlived a backend with its locks.
-func (s *Session) answersLockStatement(q *effects.Query, more bool) (handled, done bool) {
+func (s *Session) answersLockStatement(q *effects.Query, st *effects.Statement, more bool) (handled, done bool) {
 	w := s.w
 	replies, ran := s.locks.Earlier(w.placeInInput())
 	if !ran {
@@ -48,8 +49,11 @@ func (s *Session) answersLockStatement(q *effects.Query, more bool) (handled, do
 	if !s.take(s.w.checkUsable()) || !s.join(q, more) {
 		return true, false
 	}
+	if cause := w.values.Repeat(st); cause != "" {
+		s.fail(failure.NotReplayed(cause))
+		return true, false
+	}
 	s.sendClose('S', exchange.NoStatement, exchange.Support) // so that the backend has a transaction to end
-	w.values.Skip()
 	w.out.Add(replies)
 	return true, true
 }

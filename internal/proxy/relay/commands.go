@@ -30,7 +30,7 @@ func (s *Session) command(q *effects.Query, stmts []effects.Statement, more bool
 	switch st.Kind {
 	case effects.Plain:
 		if s.locks.Any() && st.Flags&effects.SessionLock != 0 {
-			return s.answersLockStatement(q, more)
+			return s.answersLockStatement(q, st, more)
 		}
 	case effects.Begin, effects.StartTransaction:
 		return true, s.take(s.checkSnapshot(stmts)) && s.beginBlock(st)

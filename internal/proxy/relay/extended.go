@@ -278,7 +278,8 @@ func (s *Session) execute(msg []byte) {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.enter(nil, nil, nil) || !s.supply(stmts) || !s.permitExecute(stmts) || !s.take(w.checkFetch(name, limit, s.r.surelySeen())) || !s.take(w.checkValues(bound.Plan, &s.sequences)) {
+	if !s.enter(nil, nil, nil) || !s.knowsStart(bound.Plan) || !s.supply(stmts) || !s.permitExecute(stmts) ||
+		!s.take(w.checkFetch(name, limit, s.r.surelySeen())) || !s.take(w.checkValues(stmts, bound.Plan, &s.sequences)) {
 		return
 	}
 	w.Consume(len(msg))

@@ -105,7 +105,7 @@ func (s *Session) runPiece() {
 		return
 	}
 	plan, ok := s.planPiece(stmts)
-	if !ok || !s.short() && !s.lendNeeds(stmts, nil) || !s.take(w.checkValues(plan, &s.sequences)) {
+	if !ok || !s.knowsStart(plan) || !s.short() && !s.lendNeeds(stmts, nil) || !s.take(w.checkValues(stmts, plan, &s.sequences)) {
 		return
 	}
 	if !w.inBlock() {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"holdfast/internal/proxy/generated"
@@ -100,9 +101,27 @@ func (s *Session) planValues(st generated.Statement, lexing effects.Lexing) (*ge
 	return nil, false
 }
 
-// checkValues comes just before a statement is executed.
-func (w *work) checkValues(plan *generated.Plan, own *session.Sequences) flow.Step {
-	if cause := w.values.Admit(plan); cause != "" {
+// knowsStart has the server tell when the attempt began, if a statement is to be lent a time. If it returns false, the session waits for that.
+func (s *Session) knowsStart(plan *generated.Plan) bool {
+	if plan.LentTime() == "" || s.w.values.Start() != nil || s.w.Status() == wire.Failed {
+		return true
+	}
+	if s.caughtUp() {
+		s.askFacts(probe.StartTime, 0)
+		s.caughtUp()
+	}
+	return false
+}
+
+// checkValues comes just before statements are executed.
+func (w *work) checkValues(stmts []effects.Statement, plan *generated.Plan, own *session.Sequences) flow.Step {
+	cause := w.values.Admit(plan)
+	for i := range stmts {
+		for _, p := range w.portals.FetchedBy(&stmts[i]) {
+			cause = cmp.Or(cause, p.Plan.FetchRefusal())
+		}
+	}
+	if cause != "" {
 		return flow.GiveUpWith(failure.NotReplayed(cause))
 	}
 	if plan != nil {
@@ -115,7 +134,7 @@ func (w *work) checkValues(plan *generated.Plan, own *session.Sequences) flow.St
 func (s *Session) withClock(plan *generated.Plan, send func()) {
 	time := plan.LentTime()
 	if time != "" {
-		s.run(sqlLendClock, exchange.Support, []byte(s.class.db.ClockProof(s.backend.id.PID, time)))
+		s.run(sqlLendClock, exchange.Support, []byte(s.class.db.ClockProof(s.backend.id.PID, s.w.values.Start(), time)))
 	}
 	if send(); time != "" {
 		s.run(sqlReturnClock, exchange.Support)

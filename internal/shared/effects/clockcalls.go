@@ -45,7 +45,7 @@ func (w *walker) startsAtBind(tree *pg.Node) bool {
 // heedsPath reports whether code may read or set the search path, or leave a cursor that runs after it has been put back.
 // What a wrapper sets off cannot be told from its caller's own.
 func (f *facts) heedsPath() bool {
-	return f.Traits&AsksSchema != 0 || f.Flags&(setsAny|opens|unseen) != 0 || len(f.Entered) > 0 || slices.Contains(f.GetsOwn, "search_path") ||
+	return f.Traits&AsksSchema != 0 || f.Flags&(setsAny|ReadsAnySetting|opens|unseen) != 0 || len(f.Entered) > 0 || slices.Contains(f.GetsOwn, "search_path") ||
 		slices.ContainsFunc(f.Sets, func(set Setting) bool { return set.Name == "search_path" })
 }
 

@@ -18,9 +18,10 @@ const (
 	StampMark = "|"
 )
 
-// ClockProof is a time, behind 64 digits which show that a proxy has given it to this backend. Otherwise any role could backdate what a trigger stores.
-func ClockProof(secret string, pid uint32, time string) string {
-	return fmt.Sprintf("%x%s", sha256.Sum256(fmt.Append(nil, secret, " time ", pid, " ", time)), time)
+// ClockProof is a time, behind 64 digits which show that a proxy has given it to one transaction. Otherwise any role could backdate what a trigger stores.
+// began is that transaction's own now(), in binary.
+func ClockProof(secret string, pid uint32, began []byte, time string) string {
+	return fmt.Sprintf("%x%s", sha256.Sum256(fmt.Appendf(nil, "%s clock %d %x %s", secret, pid, began, time)), time)
 }
 
 var spellClock = strings.NewReplacer("SCHEMA", ClockSchema, "SETTING", ClockSetting, "PATH", "@current_setting('search_path')").Replace
@@ -29,7 +30,7 @@ var (
 	// LendClock takes a ClockProof, and fails unless now() then gives that time. What it puts ahead of the path has 48 characters.
 	LendClock = Qualified(spellClock(`select @set_config('SETTING', $1, true), @set_config('search_path', @concat(@rpad(@concat('SCHEMA',
  case when @strpos(@lower(PATH), 'pg_catalog') = 0 then ', pg_catalog' end, case when @btrim(PATH) <> '' then ',' end), 48), PATH), true),
- SCHEMA.now(), cast(case when @to_regprocedure('now()') = @to_regprocedure('SCHEMA.now()') then 'now()' else 'the_kept_time()' end as @regprocedure)`))
+ cast(case when SCHEMA.lent() is not null and @to_regprocedure('now()') = @to_regprocedure('SCHEMA.now()') then 'now()' else 'the_kept_time()' end as @regprocedure)`))
 
 	// ReturnClock undoes that.
 	ReturnClock = Qualified(spellClock(`select @set_config('SETTING', '', true), @set_config('search_path', @substr(PATH, 49), true) where @starts_with(PATH, 'SCHEMA')`))

@@ -156,6 +156,12 @@ func (h *Holder[C]) CheckCounts(step *Step) *wire.Error {
 		return nil
 	}
 	held, known := h.after(len(h.steps))
+	if len(h.steps) == 0 && len(held) == 0 && h.doubted { // an error has skipped the last list, and this step's will tell
+		if step.calls == nil || slices.ContainsFunc(step.calls, func(call effects.LockCall) bool { return call.Action == effects.FreeLock }) {
+			return errCountLost
+		}
+		return nil
+	}
 	if h.guessed = !known || len(held.Uncounted()) > 0; h.guessed && (!known || step.mayFreeOneOf(held.Uncounted())) {
 		return errCountLost
 	}

@@ -30,6 +30,7 @@ type Tenure struct {
 	comparison
 	showsLocks     bool // its replies tell of a statement that may have taken some
 	offersLocks    bool // so do those that are set aside for its client, which may wait for a proof while more come
+	askedTime      bool // ahead of its first write
 	xid            uint64
 	xidState       xidState
 	changesAtWrite int32       // the length of its changes to the session, at its first write

@@ -49,6 +49,8 @@ func (t *Tenure) AskBefore(next []effects.Statement, a Attempt) (f probe.Facts) 
 		} else {
 			f = t.askXID(probe.XID, &a)
 		}
+	} else if t.needsTime(next, &a) {
+		f, t.askedTime = probe.StartTime, true
 	}
 	// A snapshot is asked ahead of the first write that rests on other rows. Without it, the commits of the last few milliseconds would count as unseen.
 	for i := 0; i < len(next) && t.sight.To == 0; i++ {
@@ -89,6 +91,12 @@ func (t *Tenure) needsXID(next []effects.Statement, a *Attempt) bool {
 		writes = writes || a.InContext(&next[i]).AllFlags&effects.Writes != 0 || holdsRows(&next[i]) // which relies on its tables' locks
 	}
 	return writes && !a.Barred && (a.SnapshotTaken || len(next) > 0 && effects.TakesSnapshot(&next[0]))
+}
+
+// needsTime reports whether a block may be shown its time ahead of its first write, with which that is asked otherwise.
+func (t *Tenure) needsTime(next []effects.Statement, a *Attempt) bool {
+	return !t.askedTime && a.Flags&effects.Writes == 0 && effects.AnyOf(next, effects.TransactionTime) && a.InOpenBlock && !a.Barred &&
+		(a.SnapshotTaken || effects.TakesSnapshot(&next[0]))
 }
 
 // onlyWritesRows reports whether a statement leaves the settings alone, raises no notice, and has done nothing if it got no xid.

@@ -79,7 +79,7 @@ func (s *Services) TendTrigger(ctx context.Context, database string) error {
 // triggerChange returns the commands that the database needs, if any.
 func triggerChange(ctx context.Context, conn *pgx.Conn) (sql string, err error) {
 	var wanted, whole, present, wholeClock, hasClock bool
-	err = conn.QueryRow(ctx, triggerState+", "+clockState, triggerBody).Scan(&wanted, &whole, &present, &wholeClock, &hasClock)
+	err = conn.QueryRow(ctx, triggerState+", "+clockState, triggerBody, lentBody).Scan(&wanted, &whole, &present, &wholeClock, &hasClock)
 	switch {
 	case wanted && !wholeClock:
 		sql = dropClock + createClock

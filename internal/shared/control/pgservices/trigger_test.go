@@ -2,6 +2,7 @@ package pgservices_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -170,16 +171,21 @@ func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
 		r := startTriggered(t, version)
 		r.watch(t)
 		r.exec(t, "create role clerk; create function public.moment() returns timestamptz language plpgsql as 'begin return now(); end'; set role clerk")
-		lend := func(proof string) error {
+		secret, pid := r.services.DDLSecret(), r.conn.PgConn().PID()
+		begin := func() (began []byte) {
 			r.exec(t, "begin")
+			testkit.Must(t, r.conn.QueryRow(t.Context(), "select timestamptz_send(now())").Scan(&began))
+			return began
+		}
+		lend := func(proof string) error {
 			_, err := r.conn.Exec(t.Context(), probe.LendClock, proof)
 			return err
 		}
-		pid := r.conn.PgConn().PID()
-		proof := probe.ClockProof(r.services.DDLSecret(), pid, then)
+		var used string
 		for _, path := range []string{"", `"$user", public`, "public, pg_catalog"} {
 			r.exec(t, "select set_config('search_path', '"+path+"', false), public.moment()")
-			testkit.Must(t, lend(proof))
+			used = probe.ClockProof(secret, pid, begin(), then)
+			testkit.Must(t, lend(used))
 			lent := r.value(t, "public.moment() = '"+then+"'")
 			r.exec(t, probe.ReturnClock)
 			if back := r.value(t, "public.moment() = now() and current_setting('search_path') = '"+path+"'"); lent != "true" || back != "true" {
@@ -187,11 +193,30 @@ func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
 			}
 			r.exec(t, "commit")
 		}
-		for _, forged := range []string{then, strings.Replace(proof, "2020-", "2019-", 1), probe.ClockProof(r.services.DDLSecret(), pid+1, then), probe.ClockProof("", pid, then)} {
+		for name, forge := range map[string]func(began []byte) string{
+			"none":        func([]byte) string { return "" },
+			"a bare time": func([]byte) string { return then },
+			"no time":     func([]byte) string { return strings.Repeat("x|", 64) },
+			"another time": func(began []byte) string {
+				return strings.Replace(probe.ClockProof(secret, pid, began, then), "2020-", "2019-", 1)
+			},
+			"another backend's":  func(began []byte) string { return probe.ClockProof(secret, pid+1, began, then) },
+			"another secret's":   func(began []byte) string { return probe.ClockProof("", pid, began, then) },
+			"an earlier block's": func([]byte) string { return used },
+		} {
+			forged := forge(begin())
+			r.exec(t, "set local search_path = "+probe.ClockSchema+", pg_catalog; set local "+probe.ClockSetting+" = '"+forged+"'")
+			if r.value(t, "public.moment() = pg_catalog.now() and clock_timestamp() > now() and statement_timestamp() = pg_catalog.statement_timestamp()") != "true" {
+				t.Errorf("with %s for a proof, the clock is not the server's", name)
+			}
 			if lend(forged) == nil {
-				t.Errorf("%s is taken", forged)
+				t.Errorf("%s is taken for a proof", name)
 			}
 			r.exec(t, "rollback")
+		}
+		r.exec(t, fmt.Sprintf("begin; set local %s = '%x%s'", probe.ClockSetting, sha256.Sum256(fmt.Append(nil, secret, " time ", pid, " ", then)), then))
+		if r.value(t, probe.ClockSchema+".now() = '"+then+"'") != "true" {
+			t.Error("a proxy of the release before would go on with another time")
 		}
 	})
 }
