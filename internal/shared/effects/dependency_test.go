@@ -80,7 +80,6 @@ var dependencies = map[Dependency]string{
 		truncate heap
 		create index on heap using hash (v)
 		create table fresh (id int primary key, v text collate "C") using heap
-		alter table jobs rename column tries to runs
 		alter table jobs replica identity full
 		alter function add(int) owner to current_user
 		grant select on jobs to public
@@ -125,6 +124,8 @@ var dependencies = map[Dependency]string{
 		drop index i
 		alter index i set (fillfactor = 50)
 		alter table i rename to j
+		alter table jobs rename column tries to runs
+		alter table jobs owner to current_user
 		alter table heap set (fillfactor = 50)
 		alter table heap cluster on i
 		alter table heap replica identity using index i

@@ -21,8 +21,11 @@ var followedKinds = []pg.ObjectType{
 // onIndexes are the commands of ALTER TABLE that name an index, or take one in the table's place.
 var onIndexes = []pg.AlterTableType{
 	pg.AlterTableType_AT_ClusterOn, pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetTableSpace,
-	pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions,
+	pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_ChangeOwner,
 }
+
+// renamedOnIndexes are what RENAME may find in an index, whatever kind of relation it names.
+var renamedOnIndexes = []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_ATTRIBUTE}
 
 // builtinMethods are the access methods that cannot be dropped.
 var builtinMethods = setOf("heap btree hash gist gin spgist brin")
@@ -43,7 +46,7 @@ func namesUnfollowed(node any) bool {
 	case *pg.DropStmt:
 		return unfollowed(n.RemoveType)
 	case *pg.RenameStmt:
-		return unfollowed(n.RenameType) || n.RenameType == pg.ObjectType_OBJECT_TABLE // which may be an index
+		return unfollowed(n.RenameType) || slices.Contains(renamedOnIndexes, n.RenameType)
 	case *pg.AlterTableCmd:
 		return slices.Contains(onIndexes, n.Subtype) || n.Subtype == pg.AlterTableType_AT_SetAccessMethod && !builtinMethods[n.Name]
 	case interface{ GetOpclass() []*pg.Node }:

@@ -2,6 +2,7 @@ package effects
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -27,14 +28,18 @@ func (l *loader) storage(r row) {
 }
 
 // definitionOf hashes a unit's encoding without its Storage, Indexes, Layout and Typing, which come last.
+// The columns of its unique constraints count all the same, since the analysis of an upsert goes by them.
 func definitionOf(u *unit, line []byte) uint64 {
-	end := []byte("}")
+	end, unique := []byte("}"), uint64(0)
+	if u.Layout != nil && u.Layout.Unique != nil {
+		unique = xxh3.Hash(fmt.Appendf(nil, "%q", u.Layout.Unique)) // which sorts the keys
+	}
 	if u.Storage != 0 {
 		end = []byte(`,"F":`)
 	} else if u.Typing != nil {
 		end = []byte(`,"ty":{`)
 	}
-	return xxh3.Hash(line[:max(0, bytes.LastIndex(line, end))])
+	return xxh3.Hash(line[:max(0, bytes.LastIndex(line, end))]) + unique
 }
 
 // storageHistory tells when the storage of each name's tables last changed. Names may share a stamp.

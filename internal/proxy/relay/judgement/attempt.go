@@ -142,6 +142,12 @@ func (on Relied) MayHaveChanged(db *catalog.Copy) bool {
 	return uses.Meets(db.Changing()) || uses.ChangedSince(on.version)
 }
 
+// MayHaveMetSeveral reports whether it may have run a definition that is neither the one by which it was judged nor the newest.
+func (on Relied) MayHaveMetSeveral(db *catalog.Copy) bool {
+	uses := on.Footprint(db)
+	return uses.ChangedSince(on.version) && (on.begun || uses.Meets(db.Changing()) || db.Between(on.version, on.reached) != nil)
+}
+
 // InDoubt reports that of any statement that has yet to be judged again.
 func (j *Attempt) InDoubt(db *catalog.Copy) bool {
 	return j.check != 0 && slices.ContainsFunc(j.relied, func(on Relied) bool { return on.MayHaveChanged(db) })

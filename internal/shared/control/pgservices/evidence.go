@@ -167,16 +167,21 @@ func (s *Services) scan(ctx context.Context, search control.Search, unit control
 			search.From = min(search.From, cmp.Or(h.Sight.To, search.From))
 		}
 	}
-	search.From -= search.From % unit
+	var horizons []xidHorizon
+	if slices.ContainsFunc(search.Holders, func(h control.Holder) bool { return h.Sight.To != 0 }) {
+		horizons = s.horizons.of(ctx, tx)
+	}
+	from, isWhole := wholeFrom(horizons, search.From)
+	search.From = from - from%unit
 	locks := control.NewLockWatch(search.Holders)
-	xids, err := readRecords(ctx, tx, search, locks)
+	xids, err := readRecords(ctx, tx, search, locks, isWhole)
 	if err != nil {
 		return found, err
 	}
 	if found.Committed, err = haveCommitted(ctx, tx, search.Tokens, xids); err != nil {
 		return found, err
 	}
-	if err := s.excuse(ctx, tx, search.To, locks); err != nil {
+	if err := s.excuse(ctx, tx, search.To, horizons, locks); err != nil {
 		found.Trouble = err.Error()
 	}
 	found.KeptLocks, found.Suspects = locks.Kept(), locks.Guarded()
@@ -232,7 +237,7 @@ func haveCommitted(ctx context.Context, tx pgx.Tx, tokens []string, xids map[str
 }
 
 // readRecords feeds the watch, and maps each token to the xid in its marker, or to nil if it has none.
-func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *control.LockWatch) (map[string]*string, error) {
+func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *control.LockWatch, isWhole func(xid uint32) bool) (map[string]*string, error) {
 	xids := make(map[string]*string, len(search.Tokens))
 	for _, token := range search.Tokens {
 		xids[token] = nil
@@ -245,7 +250,7 @@ func readRecords(ctx context.Context, tx pgx.Tx, search control.Search, locks *c
 	rows, _ := tx.Query(ctx, recordsQuery, pgx.QueryExecModeExec, search.From.String(), search.To.String(), markerDescription, len(search.Holders) > 0)
 	_, err := pgx.ForEachRow(rows, []any{&e.kind, &e.xid, (*uint64)(&e.start), (*uint64)(&e.end), &e.suspect, &worked, &description, &e.details}, func() error {
 		if description == "" {
-			if e.suspect = e.suspect && !marked[e.xid]; e.kind != "COMMIT" || worked || !barriers[e.xid] {
+			if e.suspect = e.suspect && !marked[e.xid]; e.kind != "COMMIT" || worked || !barriers[e.xid] || !isWhole(e.xid) {
 				events = append(events, e)
 			}
 			switch e.kind {

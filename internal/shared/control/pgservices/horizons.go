@@ -99,3 +99,20 @@ func horizonBefore(all []xidHorizon, xid uint32) *xidHorizon {
 	}
 	return nil
 }
+
+// farthestBack is how much a scan is made longer for the sake of its barriers. Horizons are a quarter of that apart.
+const farthestBack = 1 << 20
+
+// wholeFrom returns where a scan must start to have all the records of the transactions that may pass for barriers, and a test for those.
+// Any role can write a barrier's message, at the end of a transaction that has done its work before the scan's start.
+func wholeFrom(all []xidHorizon, from control.LSN) (control.LSN, func(xid uint32) bool) {
+	for _, h := range slices.Backward(all) {
+		if h.replayed <= from {
+			if from-h.replayed <= farthestBack {
+				from = h.replayed
+			}
+			return from, func(xid uint32) bool { return int32(xid-h.nextXID) >= 0 }
+		}
+	}
+	return from, func(uint32) bool { return true }
+}

@@ -74,16 +74,10 @@ func changesOf(recordType string, keysUpdated bool) effects.RowChanges {
 }
 
 // excuse has the watch clear the holders that it can. After an error they are left without a proof, and the transaction is of no more use.
-func (s *Services) excuse(ctx context.Context, tx pgx.Tx, to control.LSN, locks *control.LockWatch) error {
+func (s *Services) excuse(ctx context.Context, tx pgx.Tx, to control.LSN, horizons []xidHorizon, locks *control.LockWatch) error {
 	var from *xidHorizon
-	var horizons []xidHorizon
 	tables := map[string][]uint32{}
 	for h, oldest := range locks.Suspects() {
-		if horizons == nil {
-			if horizons = s.horizons.of(ctx, tx); horizons == nil {
-				return nil
-			}
-		}
 		if at := horizonBefore(horizons, oldest); at != nil && to-at.replayed <= touchScan {
 			if from == nil || at.replayed < from.replayed {
 				from = at
