@@ -10,7 +10,7 @@ var recoveryFates = []fated{
 	{derived, "History: recovered attempts cutShorts misfits cancels", "a successor counts its own runs"},
 	{safelyLost, "History: ran", "it serves a replay"},
 	{summedUp, "MadeNames: Made MayMake", "made mayMake"},
-	{safelyLost, `Ahead: requests; CatchUp: ticket; Listing: listed Trail; Resting: first writesBefore; Tenure: showsLocks offersLocks xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
+	{safelyLost, `Ahead: requests; CatchUp: ticket; Listing: listed Trail; Resting: first writesBefore; Tenure: showsLocks offersLocks askedTime xid xidState changesAtWrite sentAbove heldAbove inFlight takenSince atRisk inSavepoint mayBeFreed;
 		dependencies: weakest sight tables restarting mayHold suspended suspendedIn lastRowsOwed; freshStores: uses tables
 		disguised copied; comparison: owesComparison comparisonRefresh hasGuard replayedNames`, "they serve a replay"},
 }
