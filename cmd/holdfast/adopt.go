@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
+	"time"
 
 	"holdfast/internal/agent"
 	"holdfast/internal/agent/engine"
@@ -24,7 +27,8 @@ those files only, and until their cluster has opened.
 
 A trial archives nothing, runs no subscriptions, and is served only by proxies whose
 credential names it. A replacement takes over the archive, the subscriptions, and the
-proxies whose credential names no cluster. Stop the source's cluster for good first.
+proxies whose credential names no cluster. Stop the source's cluster for good first:
+--replace is refused while one of its servers answers.
 
 --replace also turns a running trial into a replacement.`,
 		setup: func(flags *flag.FlagSet) func(context.Context, []string) error {
@@ -56,12 +60,18 @@ func adopt(ctx context.Context, f *config.File, order postgres.Order) error {
 	if f.UnderPatroni() || a.Engine != "postgres" {
 		return errors.New("only an agent that runs PostgreSQL itself adopts a database")
 	}
+	node := engine.Options{Dir: a.Dir, DataDir: a.DataDir, BinDir: a.PGBin, RunAs: a.RunAs, Settings: a.ServerSettings(), Log: f.Logger()}
 	if own, err := bindingOf(f); err != nil {
 		return err
 	} else if own.Cluster != "" {
-		return adoptOpened(ctx, f, order)
+		return adoptOpened(ctx, f, node, order)
 	}
-	if err := postgres.GiveOrder(engine.Options{Dir: a.Dir, DataDir: a.DataDir, BinDir: a.PGBin, RunAs: a.RunAs}, order); err != nil {
+	if order == postgres.Replace {
+		if err := checkSourceGone(ctx, f, node); err != nil {
+			return err
+		}
+	}
+	if err := postgres.GiveOrder(node, order); err != nil {
 		return err
 	}
 	if order == postgres.Trial {
@@ -72,13 +82,24 @@ func adopt(ctx context.Context, f *config.File, order postgres.Order) error {
 	return nil
 }
 
-func adoptOpened(ctx context.Context, f *config.File, order postgres.Order) error {
+// checkSourceGone leaves out the new cluster's own servers, which may have the addresses of the old one's.
+func checkSourceGone(ctx context.Context, f *config.File, node engine.Options) error {
+	return postgres.CheckSourceGone(ctx, node, func(addr string) string {
+		if slices.ContainsFunc(f.Nodes, func(n config.Node) bool { return n.SQL == addr }) {
+			return ""
+		}
+		return cmp.Or(f.Routes[addr], addr)
+	})
+}
+
+func adoptOpened(ctx context.Context, f *config.File, node engine.Options, order postgres.Order) error {
 	const anew = "to found a new cluster, first stop all agents, and delete agent.json and etcd in every agent.dir"
 	client, err := agent.NewClient(f.Control(f.Logger()))
 	if err != nil {
 		return err
 	}
-	switch record, err := client.Record(ctx); {
+	record, err := client.Record(ctx)
+	switch {
 	case err != nil:
 		return fmt.Errorf("this node belongs to a cluster that has opened, and %w; %s", err, anew)
 	case !record.Trial:
@@ -87,8 +108,18 @@ func adoptOpened(ctx context.Context, f *config.File, order postgres.Order) erro
 		fmt.Println("The cluster is a trial already.")
 		return nil
 	}
+	if err := checkSourceGone(ctx, f, node); err != nil {
+		return err
+	}
+	if err := postgres.ClaimArchive(ctx, node, record); err != nil {
+		return err
+	}
 	if err := client.EndTrial(ctx); err != nil {
 		return err
+	}
+	// An agent that is restarted before it has heard would start its server as a trial again.
+	for deadline := time.Now().Add(10 * time.Second); postgres.OrderAfter(node.DataDir) == postgres.Trial && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
 	}
 	fmt.Println("The cluster is no longer a trial. Its archive and subscriptions begin once you have restarted each agent, the standbys first. Then take a base backup.")
 	return nil

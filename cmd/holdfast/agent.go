@@ -177,7 +177,7 @@ func agentConfig(f *config.File) agent.Config {
 		},
 		Dir: a.Dir, DataDir: a.DataDir, Engine: a.Engine, PGBin: a.PGBin, RunAs: a.RunAs,
 		SuperuserPassword: a.SuperuserPassword.Reveal(), Backends: f.Backends, Settings: a.ServerSettings(),
-		HBA: a.HBA, Logins: a.Logins, HistoryCommand: a.HistoryCommand, Adopt: a.Adopt, FailureTimeout: a.FailureTimeout.Duration, Lease: a.Lease.Duration,
+		HBA: a.HBA, ProxyRules: f.Proxy.HBA, Logins: a.Logins, HistoryCommand: a.HistoryCommand, Adopt: a.Adopt, FailureTimeout: a.FailureTimeout.Duration, Lease: a.Lease.Duration,
 	}
 	if f.Proxy.TLS.ClientCA != "" {
 		cfg.ClientAuthorities = f.Proxy.TLS.Authorities

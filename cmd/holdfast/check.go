@@ -11,6 +11,8 @@ import (
 	"strings"
 	"unicode"
 
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres"
 	"holdfast/internal/agent/postgres/entrance"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
@@ -138,6 +140,9 @@ func (c *checklist) agent(f *config.File) {
 		if f.IsNode() {
 			c.fail(cmp.Or(pgnode.CheckPrograms(cfg.PGBin, cfg.RunAs, cfg.Settings), pgnode.CheckData(cfg.PGBin, cfg.RunAs, cfg.DataDir),
 				entrance.CheckHBA(cfg.PGBin, cfg.RunAs, cfg.DataDir, cfg.HBA)))
+		}
+		if f.IsNode() && cfg.Adopt {
+			c.fail(postgres.CheckAdoption(engine.Options{Dir: cfg.Dir, DataDir: cfg.DataDir, BinDir: cfg.PGBin, RunAs: cfg.RunAs, HBA: cfg.HBA, ProxyRules: cfg.ProxyRules}))
 		}
 	}
 	for _, nodes := range f.Regions() {

@@ -112,7 +112,7 @@ func (a *Agent) prepare() (err error) {
 		Name: a.cfg.Name, Dir: a.cfg.Dir, DataDir: a.cfg.DataDir, Listen: a.cfg.listenAddr(a.cfg.self().SQLAddr),
 		AgentPassword: a.identity.Password(engine.AgentRole), SuperuserPassword: a.cfg.SuperuserPassword,
 		MaxConnections: a.cfg.Backends, Settings: a.cfg.Settings, BinDir: a.cfg.PGBin, RunAs: a.cfg.RunAs,
-		HBA: a.cfg.HBA, Adopt: a.cfg.Adopt, ForReports: a.cfg.self().NoReads, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
+		HBA: a.cfg.HBA, ProxyRules: a.cfg.ProxyRules, Adopt: a.cfg.Adopt, ForReports: a.cfg.self().NoReads, CertFile: a.certFile, KeyFile: a.keyFile, Log: a.log,
 		Peers: a.peerServers, Leader: func() *cluster.Heartbeat { return a.published.snapshot().Leader },
 		WantsCauses: func() bool { return a.published.snapshot().WantsCauses },
 		SharesFiles: func() bool { return a.published.snapshot().SharesFiles },

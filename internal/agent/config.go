@@ -68,6 +68,7 @@ type Config struct {
 	Backends          int    // the fleet's connection budget; default 100
 	Settings          map[string]string
 	HBA               []string // pg_hba.conf lines that go before the generated ones
+	ProxyRules        string   // the path of proxy.hba_file, for an adoption to compare
 	Adopt             bool     // take over the existing, stopped primary in DataDir
 
 	// ClientAuthorities reads those of the clients that log in by certificate. It is nil if none do.

@@ -33,6 +33,7 @@ type Options struct {
 	RunAs             string            // the system user for PostgreSQL when the agent is root
 	ProxiesCert       string            // as PEM
 	HBA               []string          // lines that go before the generated pg_hba.conf rules
+	ProxyRules        string            // the path of proxy.hba_file, if this host's file names one
 	Adopt             bool              // take over a data directory that Holdfast did not create
 	ForReports        bool              // long queries may hold up its replay, and must not hold up the primary's vacuum
 	CertFile, KeyFile string            // the cluster's identity, for the server's TLS

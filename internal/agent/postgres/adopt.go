@@ -88,6 +88,11 @@ func (s *Server) adopt(ctx context.Context) error {
 	if err := s.takeOverUpgraded(ctx, control); err != nil {
 		return err
 	}
+	if s.asked.note == "" { // an upgraded cluster's rules are in force already
+		if err := s.checkOldRules(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.keepStockDefaults(); err != nil {
 		return err
 	}
@@ -110,7 +115,51 @@ func (s *Server) takeOver(ctx context.Context, isCopy bool) error {
 	if err != nil {
 		return err
 	}
+	if err := s.noteAdoption(ctx, isCopy); err != nil {
+		return err
+	}
 	return s.install(ctx)
+}
+
+// The kinds of adopted database.
+const (
+	originalKind = "original" // no cluster has been founded on it, as far as it shows
+	copyKind     = "copy"
+	upgradedKind = "upgraded" // see leaveFormerTimelines
+)
+
+// noteAdoption keeps for the founding the database's kind and its own restore_command, which its first start removes.
+func (s *Server) noteAdoption(ctx context.Context, isCopy bool) error {
+	if !isCopy {
+		return s.Tools.Write(s.ServerPath("adoption"), []byte(originalKind))
+	}
+	kind := copyKind
+	if s.skipMark(restoringFile) != nil {
+		kind = upgradedKind
+	}
+	args, err := s.privateArgs(ctx)
+	if err != nil {
+		return err
+	}
+	restore, _, err := s.SettingAtStart(ctx, pgconf.RestoreCommand, args)
+	if err != nil {
+		return err
+	}
+	return s.Tools.Write(s.ServerPath("adoption"), []byte(kind+"\n"+restore))
+}
+
+func (s *Server) readAdoption() (kind, restore string) {
+	text, _ := os.ReadFile(s.ServerPath("adoption")) // most nodes have had none
+	kind, restore, _ = strings.Cut(string(text), "\n")
+	return kind, restore
+}
+
+// adoptedKind is empty once the database has been promoted.
+func (s *Server) adoptedKind() (kind string) {
+	if s.isAdopted() {
+		kind, _ = s.readAdoption()
+	}
+	return kind
 }
 
 // checkFounding keeps a database from being adopted beside the cluster's own, whose commits it may lack.

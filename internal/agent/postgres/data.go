@@ -93,7 +93,7 @@ func (s *Server) claimData(ctx context.Context, p progress) ([]os.DirEntry, erro
 // isContent is false for what the operator may leave in an empty data directory: an empty place for the log, and a disk's own directory.
 // It is also false for the notes that the agent may have been writing as the directory was emptied, under their temporary names too.
 func (s *Server) isContent(entry os.DirEntry) bool {
-	if name := strings.TrimPrefix(strings.TrimPrefix(entry.Name(), pgnode.TempPrefix), "."); strings.HasPrefix(name, sharing.BaseFile) || strings.HasPrefix(name, archiver.MarkFile) {
+	if name := strings.TrimPrefix(strings.TrimPrefix(entry.Name(), pgnode.TempPrefix), "."); strings.HasPrefix(name, sharing.BaseFile) || strings.HasPrefix(name, archiver.MarkFile) || strings.HasPrefix(name, serversFile) {
 		return false
 	}
 	if entry.Name() == "pg_wal" {

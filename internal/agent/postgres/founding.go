@@ -20,25 +20,27 @@ import (
 	"holdfast/internal/shared/cluster"
 )
 
-// A cluster that is founded again on a survivor, or taken over by its far region, skips timelines, and archives a placeholder for each, since a restore looks
-// for the latest only up to the first that is missing. But the lost nodes may have archived the real history of some.
-// So it opens only if the archive says which it has, or is seen to keep what it has. See journal/archive.md.
+// A cluster that is founded on a database, or taken over by its far region, skips timelines, and archives a placeholder for each, since a restore looks
+// for the latest only up to the first that is missing. But lost nodes, or an earlier founding on the same database, may have archived some.
+// So it opens only if the archive says which it has, or is seen to keep what it has. See claim.go and journal/archive.md.
 
 // discarding matches an archive_command that stores nothing.
 var discarding = regexp.MustCompile(`^\s*(:|(/usr)?(/bin/)?true)?\s*$`)
 
-var errMayOverwrite = errors.New("founding the cluster again could overwrite the lost nodes' history files in the archive; " +
+var errMayOverwrite = errors.New("the archive may have timelines of the cluster that this database came from, and its command would not refuse to overwrite them; " +
 	"put a restore_command for the archive in agent.settings, and restart the agent")
 
-// prepareFounding comes before a promotion from one timeline to an epoch.
-func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error {
+// prepareFounding comes before a promotion to an epoch.
+func (s *Server) prepareFounding(ctx context.Context, settled cluster.Position, epoch uint64) error {
+	from := settled.Epoch
 	if err := s.checkRunningCatalogs(ctx); err != nil {
 		return err
 	}
 	if !cluster.Founds(from, epoch) || s.Opts.Record == nil {
 		return nil
 	}
-	if record, err := s.Opts.Record(ctx); err != nil || record.Epoch > 0 && !record.TakingOver() {
+	record, err := s.Opts.Record(ctx)
+	if err != nil || record.Epoch > 0 && !record.TakingOver() {
 		return err
 	}
 	if !s.isAdopted() { // any slot's consumer may have read the lost nodes' log
@@ -46,27 +48,36 @@ func (s *Server) prepareFounding(ctx context.Context, from, epoch uint64) error 
 			return err
 		}
 	}
-	return s.spareArchivedHistories(ctx, from, epoch)
-}
-
-func (s *Server) spareArchivedHistories(ctx context.Context, from, epoch uint64) error {
 	a, err := s.openArchive(ctx, s.serverArgs())
 	if a == nil {
 		return err
 	}
 	defer os.RemoveAll(a.dir)
-	if a.restore == "" {
-		if s.isAdopted() { // it has no lost nodes, and the recovery of a backup has gone past the archive's timelines
-			return nil
-		}
-		return a.checkKeeps(ctx)
-	}
-	last, err := a.lastTimeline(ctx, from, epoch)
-	if err != nil || last == from {
+	kind := s.adoptedKind()
+	if err := a.learnWays(ctx); errors.Is(err, errMayOverwrite) && kind == originalKind {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	s.Opts.Log.Warn("the archive has timelines that this server lacks, and keeps them", "first", from+1, "last", last)
-	return s.archive.SkipTo(last)
+	claimed, err := a.claimFrom(ctx, record.Founding, epoch-1)
+	if err != nil {
+		return err
+	} else if claimed >= epoch {
+		return cluster.EpochTaken(claimed + 1)
+	}
+	if kind == upgradedKind { // no backup leads here, and an earlier upgrade may have archived files of the same names
+		err = s.withdrawOffers()
+	} else {
+		err = a.storeHistories(ctx, from, epoch-1)
+	}
+	if err != nil {
+		return err
+	}
+	control, err := s.ControlData(ctx)
+	if err != nil {
+		return err
+	}
+	return s.archive.SkipTo(epoch-1, settled, control.Number("Bytes per WAL segment"), kind == upgradedKind)
 }
 
 // checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.
@@ -111,6 +122,7 @@ type archiveAccess struct {
 	*Server
 	command, restore string // command is empty if there is an archive_library
 	dir              string // for the files that go in and out
+	silent           bool   // command succeeds for a name that the archive has, and does not read the file
 }
 
 // openArchive returns nil if a server with those arguments archives nothing.
@@ -146,11 +158,16 @@ func (s *Server) openPrivateArchive(ctx context.Context) (*archiveAccess, []stri
 	return a, args, err
 }
 
-// run reports whether a command has succeeded for a file of that name. A status above 125 is no answer, as for the server.
+// run reports whether a command has succeeded for a file of that name.
 func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, error) {
-	_, err := engine.Output(a.archiveCommand(ctx, command, filepath.Join(filepath.Base(a.dir), name)))
+	return a.runOn(ctx, command, filepath.Join(filepath.Base(a.dir), name))
+}
+
+// runOn takes a path within the data directory. A status above 125 is no answer, as for the server.
+func (a *archiveAccess) runOn(ctx context.Context, command, path string) (bool, error) {
+	_, err := engine.Output(a.archiveCommand(ctx, command, path))
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 && exit.ExitCode() <= 125 {
-		a.Opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
+		a.Opts.Log.Debug("a command of the archive has said no", "file", filepath.Base(path), "error", err)
 		return false, nil
 	}
 	return err == nil, err
@@ -178,14 +195,17 @@ func (a *archiveAccess) offer(ctx context.Context, name, content string) (bool, 
 
 const noSegment = "000000000000000000000000"
 
-// probeName is of a form that archives take, and that no restore reads: the label of a backup that began in no timeline.
-func probeName() string { return fmt.Sprintf("%s.%08X.backup", noSegment, rand.Uint32()) }
+// labelName is of a form that archives take, and that no restore reads: the label of a backup that began in no timeline.
+func labelName(number uint32) string { return fmt.Sprintf("%s.%08X.backup", noSegment, number) }
+
+// probeName is never that of a claim.
+func probeName() string { return labelName(rand.Uint32() | 1<<31) }
 
 // storeProbe returns the name of a file that the archive has just taken.
 func (a *archiveAccess) storeProbe(ctx context.Context) (string, error) {
 	name := probeName()
 	if taken, err := a.offer(ctx, name, "# Holdfast has tested the archive with this file, which can be deleted.\n"); !taken {
-		return "", cmp.Or(err, errors.New("archive_command fails, so a cluster that is founded again cannot tell what it would overwrite; mend it, or turn archive_mode off"))
+		return "", cmp.Or(err, errors.New("archive_command fails, so a new cluster cannot tell what it would overwrite; mend it, or turn archive_mode off"))
 	}
 	return name, nil
 }
@@ -211,27 +231,35 @@ func (a *archiveAccess) checkKeeps(ctx context.Context) error {
 	if unread {
 		hides, err = a.offer(ctx, probeName(), "")
 	}
-	if err == nil && (!unread || hides) {
+	if a.silent = unread && !hides; err == nil && !a.silent {
 		a.overwriting, err = a.command, errMayOverwrite
 	}
 	return err
 }
 
-// lastTimeline returns the last of the unbroken run of history files that the archive has after from's.
-func (a *archiveAccess) lastTimeline(ctx context.Context, from, epoch uint64) (uint64, error) {
-	if a.command != "" { // a command that always fails would pass for an archive that has none
-		name, err := a.storeProbe(ctx)
-		if err != nil {
-			return 0, err
-		}
-		if found, err := a.run(ctx, a.restore, name); !found {
-			return 0, cmp.Or(err, errors.New("the restore_command in agent.settings does not find what archive_command has stored"))
-		}
+// checkFinds succeeds if that restore_command reads this archive. One that always fails would pass for an archive that has nothing.
+func (a *archiveAccess) checkFinds(ctx context.Context, restore string) error {
+	if a.command == "" {
+		return nil
 	}
-	for last := from; last < epoch; last++ {
-		if found, err := a.run(ctx, a.restore, filepath.Base(a.wal.HistoryPath(last+1))); !found {
-			return last, err
-		}
+	name, err := a.storeProbe(ctx)
+	if err != nil {
+		return err
 	}
-	return 0, fmt.Errorf("the archive has timeline %d already, so a later epoch is needed", epoch)
+	if found, err := a.run(ctx, restore, name); !found {
+		return cmp.Or(err, errors.New("the restore_command in agent.settings does not find what archive_command has stored"))
+	}
+	return os.Remove(filepath.Join(a.dir, name))
+}
+
+// learnWays fails unless the archive can be asked whether it has a name: by reading it, or by offering it.
+func (a *archiveAccess) learnWays(ctx context.Context) error {
+	if a.restore != "" {
+		return a.checkFinds(ctx, a.restore)
+	}
+	err := a.checkKeeps(ctx)
+	if _, restore := a.readAdoption(); errors.Is(err, errMayOverwrite) && restore != "" && a.checkFinds(ctx, restore) == nil {
+		a.restore, err = restore, nil
+	}
+	return err
 }

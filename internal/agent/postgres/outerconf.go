@@ -14,11 +14,10 @@ import (
 	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
-	"holdfast/internal/agent/postgres/sharing"
 )
 
 // Debian keeps a server's settings outside its data directory, where no standby or backup would get them. Among them is what initdb
-// chose for the host, such as the time zone. An adoption copies those that bear on answers into the data directory's postgresql.conf.
+// chose for the host, such as the time zone. An adoption copies them into the data directory's postgresql.conf, but for those that are the agent's or the node's own.
 
 const (
 	// ownConfNote is the postgresql.conf of a database that an agent has created.
@@ -28,8 +27,7 @@ const (
 	// The bytes of a file need not be text in the database's encoding.
 	outerConfQuery = `select coalesce(json_agg(json_build_object('Name', encode(convert_to(name, getdatabaseencoding()), 'base64'),
     'Value', encode(convert_to(setting, getdatabaseencoding()), 'base64')) order by seqno), '[]')
-  from pg_file_settings, (` + sharing.NamesQuery + `) names(known, custom)
-  where lower(name collate "C") = any (known || custom collate "C") and sourcefile <> current_setting('config_file') and sourcefile not like '%/` + pgconf.AutoConf + `'`
+  from pg_file_settings where sourcefile <> current_setting('config_file') and sourcefile not like '%/` + pgconf.AutoConf + `'`
 )
 
 var (
@@ -77,14 +75,15 @@ func (s *Server) takeOverOuterConf(ctx context.Context) error {
 	if err := json.Unmarshal([]byte(answers[0]), &settings); err != nil {
 		return err
 	}
-	taken := map[string]string{}
+	had := pgconf.Values{}
 	for _, setting := range settings {
-		if name := pgconf.FoldName(string(setting.Name)); !slices.Contains(loggate.Settings, name) {
-			taken[name] = string(setting.Value)
-		}
+		had[pgconf.FoldName(string(setting.Name))] = pgconf.Quote(string(setting.Value))
 	}
-	s.Opts.Log.Info("copying the settings that bear on answers into the data directory", "from", outer)
-	return s.Tools.Write(s.DataPath(usersConf), append(text, outerConfHeading+pgconf.Format(taken)...))
+	taken := maps.Clone(had).Shared()
+	maps.DeleteFunc(taken, func(name, _ string) bool { return slices.Contains(loggate.Settings, name) })
+	maps.DeleteFunc(had, func(name, _ string) bool { return taken[name] != "" })
+	s.Opts.Log.Info("copying the settings into the data directory", "from", outer, "except", slices.Sorted(maps.Keys(had)))
+	return s.Tools.Write(s.DataPath(usersConf), slices.Concat(text, []byte(outerConfHeading), taken.Text()))
 }
 
 // checkBackupsConf refuses a backup of such a server, which does not name the file, unless the operator has seen to the settings.
@@ -92,8 +91,8 @@ func (s *Server) checkBackupsConf() error {
 	if pgnode.Exists(s.DataPath(usersConf)) || pgnode.Exists(s.DataPath(formatFile)) || s.Opts.Settings["timezone"] != "" {
 		return nil
 	}
-	return fmt.Errorf("the backup in %s has no %s, as in Debian's layout, so its time zone and the like would change; "+
-		"put the settings that its applications know in agent.settings, timezone among them, or in %s", s.Opts.DataDir, usersConf, s.DataPath(usersConf))
+	return fmt.Errorf("the backup in %s has no %s, as in Debian's layout, so its time zone, its archive and the like would change; "+
+		"put the settings that it had in agent.settings, timezone among them, or in %s, and the rules of its pg_hba.conf in proxy.hba_file", s.Opts.DataDir, usersConf, s.DataPath(usersConf))
 }
 
 // keepStockDefaults has an outside database keep PostgreSQL's own defaults, where the agent's differ and bear on answers.

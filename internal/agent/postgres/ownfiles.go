@@ -17,7 +17,7 @@ import (
 // databaseNames is what belongs to the database at the top of a data directory, beside what is omitted from a backup.
 var databaseNames = []string{
 	"PG_VERSION", "base", "global", "pg_commit_ts", "pg_logical", "pg_multixact", "pg_stat", "pg_tblspc", "pg_twophase", "pg_wal", "pg_xact",
-	pgconf.AutoConf, pgnode.StandbySignal, recoverySignal, "promote", formatFile, restoringFile, archiver.MarkFile, archiver.ArchiversFile, originFile, orderFile, trialFile, archiver.HoleFile, sharing.BaseFile,
+	pgconf.AutoConf, pgnode.StandbySignal, recoverySignal, "promote", formatFile, restoringFile, archiver.MarkFile, archiver.ArchiversFile, originFile, orderFile, trialFile, serversFile, archiver.HoleFile, sharing.BaseFile,
 }
 
 // originFile is left from an earlier release.

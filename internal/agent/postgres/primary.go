@@ -25,7 +25,7 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if settled == nil || settled.Epoch >= epoch {
 		return nil, fmt.Errorf("the server is not settled in an epoch before %d", epoch)
 	}
-	if err := s.prepareFounding(ctx, settled.Epoch, epoch); err != nil {
+	if err := s.prepareFounding(ctx, *settled, epoch); err != nil {
 		return nil, err
 	}
 	if err := s.slots.EndEarlyReaders(ctx); err != nil {

@@ -56,6 +56,11 @@ func (s *Server) adoptBackup(ctx context.Context) error {
 	if err := s.checkBackupsConf(); err != nil {
 		return err
 	}
+	if s.skipMark(recoverySignal) == nil {
+		if err := s.checkOldRules(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.keepStockDefaults(); err != nil {
 		return err
 	}

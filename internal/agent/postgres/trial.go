@@ -17,6 +17,7 @@ import (
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/agent/postgres/wal"
 	"holdfast/internal/shared/cluster"
 )
 
@@ -43,20 +44,34 @@ const (
 // trialArgs outrank every settings file.
 var trialArgs = []string{"-c", "archive_mode=off", "-c", "max_logical_replication_workers=0"}
 
+// forCommand returns a Server that only has files and programs.
+func forCommand(opts engine.Options) (*Server, error) {
+	tools, err := pgnode.FindTools(opts)
+	node := &pgnode.Node{Opts: opts, Tools: tools}
+	return &Server{Node: node, wal: wal.Dir{Node: node}, archive: archiver.New(node, archiver.Hooks{})}, err
+}
+
 // GiveOrder leaves it for the agent of those directories, which may be running.
 func GiveOrder(opts engine.Options, order Order) error {
-	tools, err := pgnode.FindTools(opts)
+	s, err := forCommand(opts)
 	if err != nil {
 		return err
 	}
-	s := &Server{Node: &pgnode.Node{Opts: opts, Tools: tools}}
 	if s.born() == 0 {
 		return fmt.Errorf("%s holds no database; put it there first, or set agent.data_dir", opts.DataDir)
 	}
 	if s.isOwn() && !pgnode.Exists(s.DataPath(restoringFile)) && s.serverInData() != 0 {
 		return fmt.Errorf("a server runs on %s, and its cluster has yet to open; stop it and its agent first", opts.DataDir)
 	}
-	return tools.Write(s.DataPath(orderFile), s.orderText(order))
+	return s.Tools.Write(s.DataPath(orderFile), s.orderText(order))
+}
+
+// OrderAfter is the one for what pg_upgrade has made of that data directory.
+func OrderAfter(dataDir string) Order {
+	if pgnode.Exists(filepath.Join(dataDir, trialFile)) {
+		return Trial
+	}
+	return Replace
 }
 
 // born tells the database's files from any copy of them, and is zero if there are none. It outlasts a change of their owner,
@@ -185,7 +200,7 @@ func (s *Server) followHeritage() error {
 	case record.Epoch == 0:
 		return nil
 	case record.Trial == pgnode.Exists(s.DataPath(trialFile)):
-		return pgnode.RemoveIfExists(s.DataPath(orderFile), s.uncheckedPath())
+		return errors.Join(pgnode.RemoveIfExists(s.DataPath(orderFile), s.uncheckedPath()), s.noteServers(record))
 	case record.Trial:
 		return s.Tools.Write(s.DataPath(trialFile), nil)
 	}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"holdfast/internal/agent/postgres/pgnode"
 )
 
@@ -177,9 +179,9 @@ func (s *Server) checkRunningCatalogs(ctx context.Context) error {
 	}
 	for encoded := range strings.FieldsSeq(names) {
 		name, _ := hex.DecodeString(encoded) // the server has encoded it
-		config := s.Login.Copy()
-		config.Database = string(name)
-		if err := pgnode.Once(ctx, config, filelessQuery, &missing); err != nil {
+		session := s.sessionIn(string(name))
+		err := session.Row(ctx, filelessQuery, &missing)
+		if session.Close(); err != nil {
 			return fmt.Errorf("open the database %q in %s: %w", name, s.Opts.DataDir, err)
 		}
 		if missing != "" {
@@ -187,4 +189,14 @@ func (s *Server) checkRunningCatalogs(ctx context.Context) error {
 		}
 	}
 	return os.Remove(s.uncheckedPath())
+}
+
+// sessionIn also serves a snapshot from a cluster that had another secret.
+func (s *Server) sessionIn(database string) *pgnode.Session {
+	configs := append([]*pgx.ConnConfig{s.Login}, s.Rescue...)
+	for i, config := range configs {
+		configs[i] = config.Copy()
+		configs[i].Database = database
+	}
+	return &pgnode.Session{Config: configs[0], Rescue: configs[1:]}
 }

@@ -1,5 +1,14 @@
 package cluster
 
+import "fmt"
+
+// EpochTaken refuses a founding's promotion, since another cluster may have had that epoch or a later one. Its value is the least that will do.
+type EpochTaken uint64
+
+func (e EpochTaken) Error() string {
+	return fmt.Sprintf("the archive has timelines of another cluster, so this one begins with epoch %d", uint64(e))
+}
+
 // FoundedOn returns the timeline of the database on which the cluster was founded.
 // The timelines below it are another cluster's, or a restore's.
 func (h History) FoundedOn() uint64 {

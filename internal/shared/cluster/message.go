@@ -131,6 +131,8 @@ type Opinion struct {
 	Agree bool
 	Ballot
 	Adopt bool `json:",omitempty"` // see Config.Adopt
+	// Least is the last EpochTaken of the sender's.
+	Least uint64 `json:",omitempty"`
 
 	// These answer a Recall.
 	Record *Record `json:",omitempty"`

@@ -104,6 +104,7 @@ type server struct {
 	// following is the epoch whose primary it follows, while in that state.
 	following uint64
 	expected  uint64 // the last that it has got ready for
+	least     uint64 // see EpochTaken
 	// counted is the newest epoch in which a commit may have counted on this node.
 	counted uint64
 	// spared is an epoch that has opened and in which the node has had no part, or has been given
@@ -183,6 +184,9 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 		if n.reign != nil && errors.Is(result.Err, ErrDeclined) {
 			n.decline(result.Err.Error())
 			return
+		}
+		if least, taken := errors.AsType[EpochTaken](result.Err); taken {
+			s.least = uint64(least)
 		}
 		n.fail("cannot " + string(kind) + ": " + result.Err.Error())
 		switch {

@@ -151,7 +151,7 @@ func (n *Node) onPoll(from string, poll *Poll, current bool) {
 		n.watch.prefer, n.watch.over = poll.Prefer, true
 	}
 	agree := n.watch.reason != "" && !n.record.Far(n.name()) // a sender that counts on a far node may have missed a move
-	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: agree, Ballot: n.ballot(), Adopt: n.cfg.Adopt || n.server.settled.Adopted}})
+	n.send(from, Message{Opinion: &Opinion{Stamp: poll.Stamp, Agree: agree, Ballot: n.ballot(), Adopt: n.cfg.Adopt || n.server.settled.Adopted, Least: n.server.least}})
 }
 
 func (n *Node) onOpinion(from string, opinion *Opinion) {
@@ -166,11 +166,12 @@ func (n *Node) claim() {
 	w := &n.watch
 	ballots, highest, adopts := tally{}, n.promised, false
 	var unclaimed []uint64
+	var least uint64
 	for voter, o := range w.opinions {
 		if !o.Agree || n.since(n.stamped(o.Stamp)) >= n.cfg.Lease || !n.record.Votes(voter) {
 			continue
 		}
-		adopts = adopts || o.Adopt
+		adopts, least = adopts || o.Adopt, max(least, o.Least)
 		if ballots[voter], highest = o.against(o.Bound), max(highest, o.Holds); !n.record.ranks(o.Holds, n.promised) { // only the votes tell where the logs end
 			ballots[voter], unclaimed = Ballot{Standing: Damaged}, append(unclaimed, o.Holds)
 		}
@@ -194,6 +195,9 @@ func (n *Node) claim() {
 	seen, epoch, name, ticket := n.promised, highest+1, n.name(), n.bid.ticket
 	if seen == 0 && (highest > 1 || adopts) {
 		epoch += foundingGap
+	}
+	if n.record.Epoch == 0 || n.record.TakingOver() {
+		epoch = max(epoch, least)
 	}
 	n.update(func(r *Record) bool {
 		if r.Claimed > seen {

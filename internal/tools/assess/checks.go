@@ -37,6 +37,11 @@ var serverChecks = []check{
 	{obstacle, "These settings bear on answers, and are on the server's command line", "Put them in [agent.settings].",
 		`select name from pg_settings where source = 'command line' and name in (select unnest(known) from (` + effects.ForGuest(sharing.NamesQuery) + `) names (known, custom))
 			and name <> 'synchronous_commit'`},
+	{obstacle, "These settings archive or load a library, and are on the server's command line", "Put them in [agent.settings].",
+		`select name from pg_settings where source = 'command line' and name ~ '^(archive_(mode|command|library|timeout)|shared_preload_libraries)$' and setting not in ('', 'off', '0', '(disabled)')`},
+	{note, "These lines of pg_hba.conf may keep somebody out, whom a proxy would admit", "Copy them to the proxy's hba_file. 'holdfast check --offline' names those that stop an adoption.",
+		`select concat('line ', line_number, ': ', auth_method) from pg_hba_file_rules where auth_method = 'reject' or type <> 'local'
+			and (type <> 'host' or user_name <> '{all}' or not database <@ '{all,replication}' or address not in ('127.0.0.1', '::1', 'samehost', 'all', '0.0.0.0', '::'))`},
 	{note, "Commit timestamps are on", "Keep track_commit_timestamp in postgresql.conf or [agent.settings], or the adoption is refused.",
 		`select name from pg_settings where name = 'track_commit_timestamp' and setting = 'on'`},
 	{obstacle, "These lines of pg_hba.conf have a method that a proxy lacks", "Give their clients a method of the proxy's hba_file, or admit them to the servers in agent.hba.",

@@ -1,0 +1,29 @@
+"""A trial stays a trial when a major upgrade is tried on it (major-upgrade.md).
+
+Steps: open the backup of a cluster that archives as a trial. Upgrade that, start it and write a row.
+Expected: it is still a trial, and the archive has no new file.
+Before: it put over 100 files there, under the timelines that the real upgrade took next.
+"""
+
+from lib import PORT, Site, case, pg_bin, to_restore
+
+
+def steps(db):
+    db.stop()
+    old = pg_bin("PG_BIN_OLD")
+    real = Site(db, "real", programs=old, archives=True).open()
+    real.setup("CREATE TABLE t AS SELECT 0 AS id")
+    data = to_restore(db, real.back_up(), "tried")
+    real.stop()
+    archived = set(db.shared.glob("0000*"))
+
+    trial = Site(db, "trial", PORT + 20, old, archives=True, data=data)
+    trial.must("adopt", "--trial")
+    trial.open().upgrade()
+    trial.open().setup("INSERT INTO t VALUES (-1)")
+    assert "is a trial" in trial.command("status").stdout, "the upgrade has ended the trial"
+    trial.stop()
+    assert set(db.shared.glob("0000*")) == archived, "the trial has written to the real archive"
+
+
+case(steps, replicas=0)
