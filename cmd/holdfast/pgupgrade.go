@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"holdfast/internal/agent/engine"
@@ -23,14 +25,17 @@ func init() {
 	register(command{
 		name:    "pg-upgrade",
 		summary: "Take the database to a later major release of PostgreSQL",
-		usage:   "--new-bin DIR [--rehearse | --standby-of TIMELINE] [--config FILE]\n  holdfast pg-upgrade --undo [--config FILE]",
+		usage:   "--new-bin DIR [--rehearse | --standby-of TIMELINE] [--accept NAME]... [--config FILE]\n  holdfast pg-upgrade --undo [--config FILE]",
 		help: `
 With --rehearse, on any node of the running cluster, it upgrades a copy and deletes it.
 
 For the upgrade itself, stop the proxies and then the agents, the primary's last, and
 run it on the primary's host. It says what to do on the other hosts. It works on a copy,
 so it needs room for one, and leaves the old database whole. --undo brings that back.
-If it is interrupted, run it again, or start the agents.`,
+If it is interrupted, run it again, or start the agents.
+
+Both stop at a slot or subscription that would be lost, and at a warning of pg_upgrade's,
+until --accept names it.`,
 		setup: setupPGUpgrade,
 	})
 }
@@ -41,6 +46,11 @@ func setupPGUpgrade(flags *flag.FlagSet) func(context.Context, []string) error {
 	rehearse := flags.Bool("rehearse", false, "upgrade a copy of the running server, and change nothing")
 	timeline := flags.Uint64("standby-of", 0, "empty this node, so that it copies the primary that was upgraded on that `TIMELINE`")
 	undo := flags.Bool("undo", false, "put this node's old files back; what the new cluster has committed is not in them")
+	var accepted []string
+	flags.Func("accept", "go on despite the loss or warning of that `NAME`", func(name string) error {
+		accepted = append(accepted, name)
+		return nil
+	})
 	return func(ctx context.Context, _ []string) error {
 		if *undo == (*newBin != "") || *rehearse && *timeline != 0 || *undo && (*rehearse || *timeline != 0) {
 			return usageError("give --new-bin, with at most one of --rehearse and --standby-of, or else --undo")
@@ -94,14 +104,14 @@ func setupPGUpgrade(flags *flag.FlagSet) func(context.Context, []string) error {
 				return nil
 			}
 		}
-		upgrade, err := major.New(node, bin, os.Stderr)
+		upgrade, err := major.New(node, bin, accepted, os.Stderr)
 		if err != nil {
 			return err
 		}
 		began := time.Now()
 		switch {
 		case *rehearse:
-			if err = upgrade.Rehearse(ctx, cmp.Or(f.Routes[self.SQL], self.SQL)); err == nil {
+			if err = rehearseUpgrade(ctx, f, upgrade, self.SQL); err == nil {
 				fmt.Printf("The rehearsal succeeded in %v. The outage will be about that, and the time for a standby to copy the database.\n", time.Since(began).Round(time.Second))
 			}
 		case *timeline != 0:
@@ -113,6 +123,24 @@ func setupPGUpgrade(flags *flag.FlagSet) func(context.Context, []string) error {
 		}
 		return err
 	}
+}
+
+func rehearseUpgrade(ctx context.Context, f *config.File, upgrade *major.Upgrade, own string) error {
+	agents, err := client.New(f.Control(slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return err
+	}
+	defer agents.Close()
+	status, err := agents.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if n.Name == status.Primary {
+			return upgrade.Rehearse(ctx, cmp.Or(f.Routes[own], own), cmp.Or(f.Routes[n.SQLAddr], n.SQLAddr))
+		}
+	}
+	return errors.New("the cluster has no primary")
 }
 
 func upgradePrimary(ctx context.Context, f *config.File, upgrade *major.Upgrade, bin string) error {
@@ -140,11 +168,16 @@ func sayUpgraded(f *config.File, bin string, timeline uint64) {
 	if len(f.Etcd.Endpoints) > 0 {
 		etcd = " and give etcd.cluster a new name"
 	}
+	analyze := "--analyze-in-stages"
+	text, _ := os.ReadFile(filepath.Join(f.Agent.DataDir, "PG_VERSION"))            // the upgrade has just written it
+	if release, _ := strconv.Atoi(strings.TrimSpace(string(text))); release >= 18 { // which keeps most statistics
+		analyze += " --missing-stats-only, then vacuumdb --all --analyze-only"
+	}
 	fmt.Printf(`The database is upgraded. Now:
   1. On each other node: holdfast pg-upgrade --new-bin %s --standby-of %d
   2. On every node, set agent.pg_bin = %[1]q%[3]s, and start the agent.
   3. Once the cluster serves, give the proxies what 'holdfast credential' prints, and start them.
-  4. Run vacuumdb --all --analyze-in-stages, and take a base backup.
+  4. Run vacuumdb --all %[4]s, and take a base backup.
 Until you delete the folders named *.before-upgrade, --undo brings the old cluster back.
-`, bin, timeline, etcd)
+`, bin, timeline, etcd, analyze)
 }

@@ -46,10 +46,11 @@ type Agent struct {
 	embedded *store.Embedded // nil unless this member embeds etcd
 	peers    *peers
 
-	events chan event
-	done   chan struct{} // closed once events are no longer read
-	notes  chan slog.Record
-	saved  cluster.Saved
+	events  chan event
+	done    chan struct{} // closed once events are no longer read
+	notes   chan slog.Record
+	saved   cluster.Saved
+	retired string // see isRetired
 	// observe wakes pollStatus. It has no buffer: a reading that is under way will do.
 	observe chan struct{}
 
@@ -99,6 +100,8 @@ func (a *Agent) prepare() (err error) {
 	if err := major.Mend(engine.Options{Dir: filepath.Clean(a.cfg.Dir), DataDir: filepath.Clean(a.cfg.DataDir)}); err != nil {
 		return err
 	}
+	retired, _ := Binding(major.KeptState(a.cfg.Dir)) // a damaged state names no cluster
+	a.retired = retired.Cluster
 	if a.saved, err = a.loadState(); err != nil {
 		return err
 	}

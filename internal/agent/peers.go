@@ -157,7 +157,7 @@ func (a *Agent) receiveMessages(w http.ResponseWriter, r *http.Request) {
 		if decoder.Decode(&m) != nil {
 			return
 		}
-		if m.To == a.cfg.Name {
+		if m.To == a.cfg.Name && !a.isRetired(m.Identity()) {
 			a.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.Receive(now, m) })
 		}
 	}

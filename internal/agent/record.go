@@ -101,6 +101,9 @@ func (a *Agent) askHolding(ctx context.Context, name string) (holding store.Hold
 		return holding, errors.New("no node is named " + name)
 	}
 	err = a.peers.client.call(ctx, member.AgentAddr, holdingPath, nil, &holding)
+	if a.isRetired(holding.Record.Identity()) {
+		return store.Holding{}, errors.New(name + " is still a node of the cluster from before pg-upgrade")
+	}
 	return holding, err
 }
 

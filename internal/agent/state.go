@@ -32,6 +32,9 @@ func Binding(dir string) (control.Binding, error) {
 	return control.Binding{Cluster: saved.Record.Identity(), Voters: voters}, nil
 }
 
+// isRetired is true of the cluster that this node has left by pg-upgrade. Until its successor has opened, that would take the record of any node that is left of it.
+func (a *Agent) isRetired(identity string) bool { return identity != "" && identity == a.retired }
+
 // loadState treats a damaged file as a lost one, which the rules allow for.
 func (a *Agent) loadState() (cluster.Saved, error) {
 	var saved cluster.Saved

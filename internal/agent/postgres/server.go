@@ -352,6 +352,7 @@ func (s *Server) Quit(ctx context.Context) error {
 	if !running { // orphans may be left
 		err = errors.Join(s.Stop(ctx), s.Process.Stop(ctx))
 	} else {
+		s.noteConfirmed(ctx)
 		err = s.Process.Shutdown(ctx, syscall.SIGQUIT, 2*time.Second)
 	}
 	if err != nil || s.strayServer() != nil {

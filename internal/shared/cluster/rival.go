@@ -33,6 +33,14 @@ func (r Record) Identity() string {
 	return fmt.Sprint(r.System, "/", r.Founding)
 }
 
+// Identity is that of the sender's record.
+func (m Message) Identity() string {
+	if m.System == "" {
+		return ""
+	}
+	return Record{Epoch: 1, System: m.System, Founding: m.Founding}.Identity()
+}
+
 // Rivals reports whether the records are those of two clusters.
 func (r Record) Rivals(other Record) bool {
 	return r.isRival(other.founding(), other.System, other.Claimed) || other.isRival(r.founding(), r.System, r.Claimed) || r.outbids(other) || other.outbids(r)

@@ -23,6 +23,9 @@ const (
 	movingState = "moving" + keptSuffix
 )
 
+// KeptState is where an agent's directory has the old cluster's files, if any.
+func KeptState(dir string) string { return filepath.Join(dir, keptState) }
+
 // setAside leaves a node with only the upgraded database, or with nothing if that is "".
 func setAside(node engine.Options, upgraded string) error {
 	for _, step := range asideSteps(node, upgraded) {

@@ -38,19 +38,20 @@ type Upgrade struct {
 	oldBin   string
 	newBin   string
 	progress io.Writer
+	accepted []string // see loss
 
 	work string // beside the data directory, so that a rename brings the result there
 }
 
 // New checks what can be without a server.
-func New(node engine.Options, newBin string, progress io.Writer) (u *Upgrade, err error) {
+func New(node engine.Options, newBin string, accepted []string, progress io.Writer) (u *Upgrade, err error) {
 	text, err := os.ReadFile(filepath.Join(node.DataDir, "PG_VERSION"))
 	if err != nil {
 		return nil, fmt.Errorf("this node has no database: %w", err)
 	}
 	release := strings.TrimSpace(string(text))
 	node.BinDir = cmp.Or(node.BinDir, "/usr/lib/postgresql/"+release+"/bin")
-	u = &Upgrade{node: node, oldBin: node.BinDir, newBin: newBin, progress: progress, work: node.DataDir + workSuffix}
+	u = &Upgrade{node: node, oldBin: node.BinDir, newBin: newBin, accepted: accepted, progress: progress, work: node.DataDir + workSuffix}
 	if u.old, err = pgnode.FindTools(node); err != nil {
 		return nil, err
 	}
@@ -76,10 +77,18 @@ func (u *Upgrade) say(format string, args ...any) {
 	_, _ = fmt.Fprintf(u.progress, format+"\n", args...)
 }
 
-// Rehearse upgrades a base backup of the running server at addr, and deletes the result.
-func (u *Upgrade) Rehearse(ctx context.Context, addr string) error {
+// Rehearse upgrades a base backup of the running server at addr, and deletes the result. A backup has no slots, so it asks the primary for those.
+func (u *Upgrade) Rehearse(ctx context.Context, addr, primary string) error {
 	host, port, _ := net.SplitHostPort(addr) // checked with the configuration
-	err := u.upgradeCopy(ctx, func(to string) *exec.Cmd {
+	login, err := u.login("postgres://" + engine.AgentRole + "@" + primary + "/postgres?sslmode=prefer&connect_timeout=10")
+	if err != nil {
+		return err
+	}
+	login.Password = u.node.AgentPassword
+	if err := u.checkLosses(ctx, login); err != nil {
+		return err
+	}
+	err = u.upgradeCopy(ctx, true, func(to string) *exec.Cmd {
 		cmd := u.old.Command(ctx, "pg_basebackup", "-D", to, "-h", host, "-p", port, "-U", engine.AgentRole, "-w", "--checkpoint=fast", "--no-sync", "--no-manifest")
 		cmd.Env = append(cmd.Env, "PGPASSWORD="+u.node.AgentPassword)
 		return cmd
@@ -98,7 +107,7 @@ func (u *Upgrade) Primary(ctx context.Context) (timeline uint64, err error) {
 	if pgnode.Exists(filepath.Join(u.node.DataDir, pgnode.StandbySignal)) {
 		return 0, errors.New("this node was a standby when it stopped; begin on the one that was the primary")
 	}
-	err = u.upgradeCopy(ctx, func(to string) *exec.Cmd {
+	err = u.upgradeCopy(ctx, false, func(to string) *exec.Cmd {
 		return exec.CommandContext(ctx, "cp", "-RLp", "--reflink=auto", u.node.DataDir, to)
 	})
 	if err != nil {
@@ -151,7 +160,7 @@ func (u *Upgrade) checkStopped(ctx context.Context) error {
 }
 
 // upgradeCopy leaves the result in the work directory's "new". After a failure only the logs are left.
-func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec.Cmd) (err error) {
+func (u *Upgrade) upgradeCopy(ctx context.Context, rehearsal bool, copyTo func(dir string) *exec.Cmd) (err error) {
 	old, result := filepath.Join(u.work, "old"), filepath.Join(u.work, "new")
 	stop := func() {
 		_ = u.old.Command(context.WithoutCancel(ctx), "pg_ctl", "stop", "-m", "immediate", "-D", old).Run() // neither need be running
@@ -187,11 +196,16 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec
 	if err := u.run(u.old.Command(ctx, "pg_ctl", "start", "-D", old, "-l", filepath.Join(u.work, "old.log"), "-t", week)); err != nil {
 		return err
 	}
-	login, err := u.login(sockets)
+	login, err := u.login("postgres://" + engine.AgentRole + "@/postgres?port=50432&host=" + url.QueryEscape(sockets))
 	if err != nil {
 		return err
 	}
-	found, err := examine(ctx, login)
+	if !rehearsal {
+		if err := cmp.Or(u.checkLosses(ctx, login), u.confirmSlots(ctx, login)); err != nil {
+			return err
+		}
+	}
+	found, err := u.examine(ctx, login)
 	if err != nil {
 		return err
 	}
@@ -207,18 +221,23 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec
 		return err
 	}
 	// The new server runs under the old one's settings from the start, so that one which it does not know stops it here.
-	if err := cmp.Or(u.copySettings(ctx, result), u.isolate(result, sockets)); err != nil {
+	if err := cmp.Or(u.copySettings(ctx, result, found), u.isolate(result, sockets)); err != nil {
 		return err
 	}
 	if err := u.run(u.new.Command(ctx, "postgres", "-D", result, "-C", "port")); err != nil {
 		return fmt.Errorf("PostgreSQL %d refuses the settings; change them in the old cluster first: %w", u.new.Version, err)
 	}
 	args := []string{"-U", found.superuser, "-b", u.oldBin, "-B", u.newBin, "-d", old, "-D", result, "--socketdir", sockets, "--link"}
-	if err := u.run(u.new.Command(ctx, "pg_upgrade", append(args, "--check")...)); err != nil {
+	report, err := u.output(u.new.Command(ctx, "pg_upgrade", append(args, "--check", "--retain")...))
+	if err != nil {
 		return err
 	}
-	if found.logicalSlots != "" && u.old.Version < 17 {
-		u.say("pg_upgrade keeps no logical slot from before PostgreSQL 17; make these again: %s", found.logicalSlots)
+	logs := filepath.Join(result, "pg_upgrade_output.d")
+	if err := u.accept(warnings(report, logs)); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(logs); err != nil {
+		return err
 	}
 	u.say("upgrading")
 	if err := u.run(u.new.Command(ctx, "pg_upgrade", args...)); err != nil {
@@ -227,7 +246,7 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, copyTo func(dir string) *exec
 	if script, err := os.ReadFile(filepath.Join(u.work, "update_extensions.sql")); err == nil {
 		u.say("extensions have newer versions; to take them, run this in psql once the new cluster serves:\n%s", script)
 	}
-	return u.copySettings(ctx, result)
+	return u.copySettings(ctx, result, found)
 }
 
 func (u *Upgrade) run(cmd *exec.Cmd) error {
@@ -248,6 +267,7 @@ func (u *Upgrade) output(cmd *exec.Cmd) ([]byte, error) {
 }
 
 // isolate gives a data directory the node's settings, but keeps its server from the archive, the publishers, the network and the old files.
+// It has no background workers, since an extension's may run jobs elsewhere.
 func (u *Upgrade) isolate(data, sockets string) error {
 	settings := map[string]string{"max_replication_slots": "100"}
 	own, _ := os.ReadFile(filepath.Join(data, pgconf.AutoConf)) // it need not exist
@@ -258,7 +278,8 @@ func (u *Upgrade) isolate(data, sockets string) error {
 	maps.Copy(settings, map[string]string{
 		"data_directory": data, "hba_file": filepath.Join(data, "pg_hba.conf"), "ident_file": filepath.Join(data, "pg_ident.conf"), "external_pid_file": "",
 		"listen_addresses": "", "port": "50432", "unix_socket_directories": sockets, "ssl": "off", "logging_collector": "off", "log_destination": "stderr",
-		"archive_mode": "off", "max_logical_replication_workers": "0", "synchronous_standby_names": "", "wal_level": "logical",
+		"archive_mode": "off", "max_logical_replication_workers": "0", "max_worker_processes": "0", "autovacuum": "off",
+		"synchronous_standby_names": "", "wal_level": "logical",
 		"default_transaction_read_only": "off", "huge_pages": "off",
 	})
 	for _, name := range []string{"postgresql.conf", pgconf.AutoConf} {
@@ -275,7 +296,7 @@ func (u *Upgrade) isolate(data, sockets string) error {
 var notSettings = regexp.MustCompile(`^(base|global|log|PG_VERSION|current_logfiles|pg_[a-z_]+|postmaster\..*|(backup|tablespace)_.*|.*\.signal|holdfast.*|pgsql_tmp.*|lost\+found)$`)
 
 // copySettings brings the settings files, and whatever else the operator keeps beside them.
-func (u *Upgrade) copySettings(ctx context.Context, to string) error {
+func (u *Upgrade) copySettings(ctx context.Context, to string, found origin) error {
 	entries, err := os.ReadDir(u.node.DataDir)
 	args := []string{"-a", "--remove-destination", "-t", to}
 	for _, e := range slices.DeleteFunc(entries, func(e os.DirEntry) bool { return notSettings.MatchString(e.Name()) }) {
@@ -287,18 +308,27 @@ func (u *Upgrade) copySettings(ctx context.Context, to string) error {
 	if err != nil {
 		return err
 	}
-	return u.run(exec.CommandContext(ctx, "cp", args...))
+	if err := u.run(exec.CommandContext(ctx, "cp", args...)); err != nil || found.subscriptions == 0 || u.old.Version >= 18 || u.new.Version < 18 {
+		return err
+	}
+	text, err := os.ReadFile(filepath.Join(to, "postgresql.conf"))
+	const spare = 10 // for tables that are being copied
+	text = fmt.Appendf(text, "\n# Before PostgreSQL 18, max_replication_slots counted these.\nmax_active_replication_origins = %d\n", found.subscriptions+spare)
+	return cmp.Or(err, u.old.Write(filepath.Join(to, "postgresql.conf"), text))
 }
 
 // origin is what initdb chose for the old database.
 type origin struct {
-	superuser, encoding, collate, ctype, logicalSlots string
-	segmentMB                                         int
-	checksums                                         bool
+	superuser, encoding, collate, ctype string
+	segmentMB, subscriptions            int
+	checksums, groupAccess              bool
 }
 
 func (o origin) initdb(release int) []string {
 	args := []string{"-U", o.superuser, "-E", o.encoding, "--lc-collate", o.collate, "--lc-ctype", o.ctype, fmt.Sprint("--wal-segsize=", o.segmentMB)}
+	if o.groupAccess {
+		args = append(args, "--allow-group-access")
+	}
 	if o.checksums {
 		return append(args, "--data-checksums")
 	} else if release >= 18 {
@@ -307,9 +337,9 @@ func (o origin) initdb(release int) []string {
 	return args
 }
 
-// login is for the server on the copy.
-func (u *Upgrade) login(sockets string) (*pgx.ConnConfig, error) {
-	config, err := pgx.ParseConfig("postgres://" + engine.AgentRole + "@/postgres?port=50432&host=" + url.QueryEscape(sockets))
+// login is for a server of the old release.
+func (u *Upgrade) login(dsn string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		return nil, err
 	}
@@ -319,10 +349,16 @@ func (u *Upgrade) login(sockets string) (*pgx.ConnConfig, error) {
 	return config, nil
 }
 
-func examine(ctx context.Context, login *pgx.ConnConfig) (o origin, err error) {
+// examine takes out of the copy the subscriptions that the operator has given up. Without their tables they would confirm every change and store none.
+func (u *Upgrade) examine(ctx context.Context, login *pgx.ConnConfig) (o origin, err error) {
+	if u.old.Version < firstKeepingStreams {
+		if err := pgnode.Once(ctx, login, "delete from pg_subscription"); err != nil {
+			return o, err
+		}
+	}
+	o.groupAccess = u.old.DirMode().Perm() == pgnode.GroupAccess
 	err = pgnode.Once(ctx, login, `select pg_get_userbyid(10)::text, pg_encoding_to_char(encoding)::text, datcollate::text, datctype::text,
-		(select coalesce(string_agg(slot_name, ', '), '') from pg_replication_slots where slot_type = 'logical'),
-		bytes_per_wal_segment / 1048576, data_page_checksum_version > 0 from pg_database, pg_control_init() where datname = 'template0'`,
-		&o.superuser, &o.encoding, &o.collate, &o.ctype, &o.logicalSlots, &o.segmentMB, &o.checksums)
+		(select count(*) from pg_subscription), bytes_per_wal_segment / 1048576, data_page_checksum_version > 0 from pg_database, pg_control_init() where datname = 'template0'`,
+		&o.superuser, &o.encoding, &o.collate, &o.ctype, &o.subscriptions, &o.segmentMB, &o.checksums)
 	return o, err
 }
