@@ -21,8 +21,8 @@ func init() {
 Proxies hold new transactions back while the running ones finish, and the
 primary then steps down. If they do not finish in time, nothing changes.
 A session ends with an error if it has state that cannot move, such as a
-temporary table. Unlogged tables and sequences keep their content, up to
-256 MB in all. Beyond that it is refused.
+temporary table. Unlogged tables and sequences keep their content: their
+files are copied while traffic is held. Beyond 2 GB in all it is refused.
 
 With --region, the other region becomes the home. The agents go on with that
 if this command or the primary is interrupted. Naming the home takes it back.`,

@@ -75,7 +75,7 @@ func (a *Agent) runOp(ctx context.Context, op cluster.Op) (r cluster.Result) {
 	case cluster.OpFetch:
 		a.fetch(ctx, op)
 	case cluster.OpPromote:
-		if r.Err = a.fetchShelves(ctx); r.Err != nil {
+		if r.Err = a.fetchShelves(ctx, op.Epoch); r.Err != nil {
 			break
 		}
 		if isHeir {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holdfast/internal/agent/postgres"
+	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/httpjson"
 	"holdfast/internal/shared/wait"
 )
@@ -20,67 +21,79 @@ const shelvesOfferPath = "/agent/1/shelves-offer"
 // A shutdown that was in vain has cost an outage, so the pause before the next one doubles.
 const offerInterval, offerPatience, shortestPause, longestPause = time.Second, 2 * time.Second, 5 * time.Second, 10 * time.Minute
 
-// shelfOffer asks a standby what would keep it from taking files of those sizes, or announces that they come.
+// shelfOffer asks a standby what would keep it from taking files of those sizes, or announces that they come. An empty one asks whether it is there.
 type shelfOffer struct {
 	Sizes map[string]int64 `json:",omitempty"`
 	Ends  uint64           `json:",omitempty"` // the epoch
 }
 
-var errOlderAgent = errors.New("its agent is of an older release, and would be promoted without them")
+// errNoHeir lasts until an operator has done something.
+var errNoHeir = errors.New("the unlogged tables cannot be kept")
 
 func (a *Agent) serveOffers(mux *http.ServeMux, server *postgres.Server) {
 	httpjson.Handle(mux, shelvesOfferPath, func(error) int { return http.StatusConflict }, func(ctx context.Context, o shelfOffer) (obstacle string, _ error) {
 		if o.Ends != 0 {
 			a.shelves.announced.Store(o.Ends)
-		} else if err := server.CouldTakeShelves(ctx, o.Sizes); err != nil {
-			obstacle = err.Error()
+		} else if o.Sizes != nil {
+			if err := server.CouldTakeShelves(ctx, o.Sizes); err != nil {
+				obstacle = err.Error()
+			}
 		}
 		return obstacle, nil
 	})
 }
 
-// offer returns the other voters, and the obstacle of each.
-func (a *Agent) offer(ctx context.Context, o shelfOffer) (voters []string, obstacles []error) {
+// offer asks the voters that follow, and that node too. It returns them, and the obstacle of each.
+func (a *Agent) offer(ctx context.Context, o shelfOffer, also string) (asked []string, obstacles []error) {
 	ctx, cancel := context.WithTimeout(ctx, offerPatience)
 	defer cancel()
-	record := a.published.snapshot().Record
-	voters = slices.DeleteFunc(slices.Clone(record.Voters), func(name string) bool { return name == a.cfg.Name })
-	obstacles = make([]error, len(voters))
+	s := a.published.snapshot()
+	members := slices.DeleteFunc(slices.Clone(s.Record.Members), func(m cluster.Member) bool {
+		return m.Name == a.cfg.Name || m.Name != also && (!s.Record.Votes(m.Name) || s.Serving && !slices.Contains(s.Admitted, m.Name))
+	})
+	obstacles = make([]error, len(members))
 	var calls sync.WaitGroup
-	for i, name := range voters {
+	for i, member := range members {
+		asked = append(asked, member.Name)
 		calls.Go(func() {
 			var obstacle string
-			member, _ := record.Member(name)
 			err := httpjson.Call(ctx, a.peers.client.http, http.MethodPost, "https://"+member.AgentAddr+shelvesOfferPath, o, &obstacle)
-			if _, refused := errors.AsType[*httpjson.Refusal](err); refused {
-				err = errOlderAgent
-			} else if obstacle != "" {
+			if obstacle != "" {
 				err = errors.New(obstacle)
 			}
 			if err != nil {
-				obstacles[i] = fmt.Errorf("%s cannot take the files: %w", name, err)
+				obstacles[i] = fmt.Errorf("%s cannot take their files: %w", member.Name, err)
 			}
 		})
 	}
 	calls.Wait()
-	return voters, obstacles
+	return asked, obstacles
 }
 
-// findHeir names a standby that can take the files, or none if any can.
-func (c *unloggedCargo) findHeir(ctx context.Context) (string, error) {
-	if err := c.checkSuccessor(ctx, c.published.snapshot().Record.Epoch, ""); err != nil {
+// findHeir returns to, if that standby can take the files. Given none, it names one that can, or none if any can.
+func (c *unloggedCargo) findHeir(ctx context.Context, to string) (string, error) {
+	if err := c.checkSuccessor(ctx, c.published.snapshot().Record.Epoch, to); err != nil {
 		return "", err
 	}
-	voters, obstacles := c.offer(ctx, shelfOffer{Sizes: c.db.server.ShelfSizes()})
+	sizes, total := c.db.server.ShelfSizes(), int64(0)
+	for _, size := range sizes {
+		total += size
+	}
+	if total > mostUnlogged && !c.anyway {
+		return "", fmt.Errorf("%w: they have %d MB with their indexes, and a switchover copies at most %d; make some LOGGED or TRUNCATE them, or give --empty-unlogged",
+			errNoHeir, total>>20, mostUnlogged>>20)
+	}
+	asked, obstacles := c.offer(ctx, shelfOffer{Sizes: sizes}, to)
 	s, err := c.published.snapshot(), errors.Join(obstacles...)
-	if err != nil && !errors.Is(err, errOlderAgent) {
-		for _, name := range slices.Concat([]string{s.Successor}, s.Admitted) {
-			if i := slices.Index(voters, name); i >= 0 && obstacles[i] == nil && !s.Reports[name].Delayed {
-				return name, nil
-			}
+	if err == nil {
+		return to, nil
+	}
+	for _, name := range slices.Concat([]string{s.Successor}, asked) {
+		if i := slices.Index(asked, name); i >= 0 && obstacles[i] == nil && (name == to || to == "" && !s.Reports[name].Delayed) {
+			return name, nil
 		}
 	}
-	return "", err
+	return "", fmt.Errorf("%w: %w; see to that, or give --empty-unlogged to 'holdfast switchover'", errNoHeir, err)
 }
 
 // putOff lets the traffic flow and allows switchovers again. It returns when the stop is worth another attempt.
@@ -91,13 +104,12 @@ func (c *unloggedCargo) putOff(ctx context.Context, hasTurn bool) {
 	c.renewTerm()
 	defer c.renewTerm()
 	c.turn.renew()
-	c.unload()
 	if c.published.drain(0); hasTurn {
 		c.turn.release()
 	}
 	for began := time.Now(); wait.Sleep(ctx, offerInterval) == nil && c.published.snapshot().Serving && !c.isLastPrimary(ctx); {
 		if time.Since(began) >= c.pause {
-			if _, err := c.findHeir(ctx); err == nil {
+			if _, err := c.findHeir(ctx, ""); err == nil {
 				return
 			}
 		}

@@ -2,30 +2,33 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"holdfast/internal/agent/postgres"
 	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/httpjson"
 	"holdfast/internal/shared/wait"
 )
 
-// Unlogged tables that a stop cannot make logged are kept as files, and whichever node is promoted next fetches them first.
+// A primary that ends by plan keeps the files of its unlogged tables, and whichever node is promoted next fetches them first.
 const shelvesPath, shelvesTakenPath = "/agent/1/shelves", "/agent/1/shelves-taken"
 
 // shelfPatience is how long a promotion waits for files of which no more arrives.
 const shelfPatience, shelfTries = 10 * time.Second, 3
 
 var (
-	errNeedsFiles = errors.New("the unlogged tables can only be kept as files")
-	errReelected  = errors.New("no standby has taken the files, so this node was elected again")
-	errUntaken    = errors.New("no successor has taken the files of the unlogged tables")
+	errReelected = errors.New("the successor could not take the files of the unlogged tables, so the last primary was elected again, and has them")
+	errUntaken   = errors.New("no successor has taken the files of the unlogged tables, which empties them")
 )
 
 // shelfState is what a stopping primary knows of those files, and what its standbys do.
@@ -36,15 +39,23 @@ type shelfState struct {
 		at    time.Time
 	}
 
-	atEnd atomic.Pointer[lastShelving]
-	sent  atomic.Int64
-	taker atomic.Pointer[string]
+	atEnd    atomic.Bool // the shutdown waits until the rules have ended, which would start the server again
+	shipping atomic.Bool
+	sent     atomic.Int64
+	taker    atomic.Pointer[shelfTaker]
 }
 
-// lastShelving waits until the rules have ended, which would start the server again.
-type lastShelving struct {
-	server *postgres.Server
-	reason error // names the tables
+// shelfTaker is a node that has the files, and is about to be promoted.
+type shelfTaker struct {
+	Member string
+	Epoch  uint64 `json:",omitempty"` // an agent of 18bf6ada does not say
+}
+
+// leads reports whether that very promotion has opened an epoch. A later one of the same node would not have the files.
+func (t *shelfTaker) leads(r cluster.Record) bool {
+	return t != nil && slices.ContainsFunc(r.Failovers, func(f cluster.Failover) bool {
+		return f.To == t.Member && f.Epoch == cmp.Or(t.Epoch, r.Epoch)
+	})
 }
 
 // progress counts what is written to it.
@@ -76,41 +87,67 @@ func (a *Agent) serveShelves(mux *http.ServeMux) {
 		}
 	})
 	a.serveOffers(mux, m.server)
-	handle(mux, shelvesTakenPath, func(_ context.Context, r request) (any, error) {
-		a.shelves.taker.Store(&r.Member)
+	httpjson.Handle(mux, shelvesTakenPath, func(error) int { return http.StatusConflict }, func(_ context.Context, taker shelfTaker) (any, error) {
+		a.shelves.taker.Store(&taker)
 		return nil, nil
 	})
 }
 
-// fetchShelves comes before a promotion. After a crash it asks nobody. If the last primary says that it has files which do not
+// fetchShelves comes before the promotion to that epoch. After a crash it asks nobody. If the last primary says that it has files which do not
 // arrive, the promotion is declined, so that it can be elected again. One that has not managed that in good time has failed.
-func (a *Agent) fetchShelves(ctx context.Context) (err error) {
+func (a *Agent) fetchShelves(ctx context.Context, epoch uint64) (err error) {
 	record := a.published.snapshot().Record
-	last, isMember := record.Member(record.Primary)
 	m, ok := a.database.(*managed)
-	if !ok || !isMember || last.Name == a.cfg.Name {
+	if !ok {
 		return nil
 	}
-	end, lacks := m.server.LacksShelves(a.shelves.announced.Load() == record.Epoch)
-	exist := false
-	for try := 1; lacks && try <= shelfTries; try++ {
-		exist, err = a.fetchShelvesFrom(ctx, m.server, last.AgentAddr, end)
-		if lacks = err != nil && !errors.Is(err, postgres.ErrNoShelves); lacks {
-			a.log.Warn("cannot fetch the files of the unlogged tables", "from", last.Name, "error", err)
+	announced := record.Epoch > 0 && a.shelves.announced.Load() == record.Epoch
+	end, lacks := m.server.LacksShelves(announced)
+	holders := slices.DeleteFunc(slices.Clone(record.Members), func(member cluster.Member) bool {
+		// A successor may have been stopped before its epoch opened, and the record does not name that one.
+		return member.Name == a.cfg.Name || member.Name != record.Primary && (end.Epoch <= record.Epoch || record.Epoch == 0)
+	})
+	// The home can always elect one of its own, so a far winner never goes without.
+	exist := announced && record.Far(a.cfg.Name)
+	for _, holder := range holders {
+		for try := 1; lacks && try <= shelfTries; try++ {
+			there, failure := a.fetchShelvesFrom(ctx, m.server, holder.AgentAddr, end)
+			if errors.Is(failure, postgres.ErrNoShelves) {
+				break
+			} else if lacks = failure != nil; lacks {
+				exist, err = exist || there && try == shelfTries, failure
+				a.log.Warn("cannot fetch the files of the unlogged tables", "from", holder.Name, "error", err)
+			}
 		}
 	}
-	if !lacks {
+	if m.server.HasShelves() {
+		a.reportTaken(ctx, holders, shelfTaker{a.cfg.Name, epoch})
+	}
+	if !lacks || err == nil {
 		return nil
 	}
 	first := &a.shelves.declined
 	if first.epoch != record.Epoch {
 		first.epoch, first.at = record.Epoch, time.Now()
 	}
-	if exist && time.Since(first.at) < openPatience {
-		return fmt.Errorf("%w by %s, which cannot take the unlogged tables of %s: %w", cluster.ErrDeclined, a.cfg.Name, last.Name, err)
+	if exist && (time.Since(first.at) < openPatience || record.Far(a.cfg.Name)) {
+		return fmt.Errorf("%w by %s, which cannot take the unlogged tables of %s: %w", cluster.ErrDeclined, a.cfg.Name, record.Primary, err)
 	}
-	a.log.Error("going on without the unlogged tables, since the last primary does not answer or cannot be elected", "node", last.Name)
+	a.log.Error("going on without the unlogged tables, since the last primary does not answer or cannot be elected", "node", record.Primary)
 	return nil
+}
+
+func (a *Agent) reportTaken(ctx context.Context, holders []cluster.Member, taker shelfTaker) {
+	a.shelves.taker.Store(&taker)
+	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, holder := range holders {
+		calls.Go(func() { // after a failure it reports a loss that is none
+			_ = httpjson.Call(ctx, a.peers.client.http, http.MethodPost, "https://"+holder.AgentAddr+shelvesTakenPath, taker, new(any))
+		})
+	}
+	calls.Wait()
 }
 
 func (a *Agent) fetchShelvesFrom(ctx context.Context, server *postgres.Server, addr string, end cluster.Position) (exist bool, err error) {
@@ -133,68 +170,71 @@ func (a *Agent) fetchShelvesFrom(ctx context.Context, server *postgres.Server, a
 	} else if reply.StatusCode != http.StatusOK {
 		return false, postgres.ErrNoShelves
 	}
-	if err := server.TakeShelves(ctx, io.TeeReader(reply.Body, progress(func(int) { silence.Reset(shelfPatience) }))); err != nil {
+	var noted time.Time
+	arrived := progress(func(int) {
+		if time.Since(noted) > cluster.TickInterval {
+			noted = time.Now()
+			silence.Reset(shelfPatience)
+			a.post((*cluster.Node).NoteCopy)
+		}
+	})
+	if err := server.TakeShelves(ctx, io.TeeReader(reply.Body, arrived)); err != nil {
 		return true, err
 	}
 	a.log.Info("fetched the files of the unlogged tables")
-	_ = a.peers.client.call(ctx, addr, shelvesTakenPath, &request{Member: a.cfg.Name}, new(any)) // or else it reports a loss that is none
 	return true, nil
 }
 
-// ship ends the epoch by a clean shutdown, and waits until the next primary has the files. It leaves only what has failed in left.
-// If no standby can take them, this node stays the primary or becomes it again, and held says why.
-func (c *unloggedCargo) ship(ctx context.Context) {
-	c.log.Info("keeping the files of the unlogged tables", "reason", c.left)
-	if c.isLastPrimary(ctx) {
-		c.shelves.atEnd.Store(&lastShelving{c.db.server, c.left})
-		c.left, c.loaded = nil, false
-		return
-	}
-	if c.loaded {
-		_ = c.deliver(ctx) // the shutdown's checkpoint would be late behind that log
-	}
-	heir, err := c.findHeir(ctx)
-	if err != nil && c.published.snapshot().Serving { // or else to stay would not keep them
-		c.held, c.left = errors.Join(c.left, err), nil
-		return
-	}
+// ship ends the epoch by a clean shutdown, and waits until the next primary has the files. For a stop, held or lost has the error too.
+func (c *unloggedCargo) ship(ctx context.Context, heir string) error {
+	c.log.Info("shutting the server down, to keep the files of the unlogged tables")
+	c.shelves.shipping.Store(true)
+	defer c.shelves.shipping.Store(false)
 	epoch, failed := c.published.snapshot().Record.Epoch, c.hasFailedSince(c.term)
 	c.shelves.taker.Store(nil)
-	c.offer(ctx, shelfOffer{Ends: epoch})
-	err = c.db.server.Shelve(ctx)
-	c.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.ShutDown(now, heir) })
-	if err == nil {
+	c.offer(ctx, shelfOffer{Ends: epoch}, heir)
+	err := c.db.server.ShelveForSuccessor(ctx, func() {
+		c.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.ShutDown(now, switchoverReason, heir) })
+	})
+	if err != nil {
+		err = errUnshelved(err)
+	} else {
 		err = c.awaitTaker(ctx, epoch)
 	}
-	if !failed {
+	if errors.Is(err, errReelected) {
+		c.held, c.pause = err, min(max(2*c.pause, shortestPause), longestPause)
+	} else if c.lost = err; err != nil {
+		c.log.Error("the unlogged tables are lost", "error", err)
+	}
+	if !failed && c.lost == nil {
 		c.handedOver.Store(c.term.epoch)
 	}
-	if errors.Is(err, errReelected) {
-		c.held, c.left, c.pause = errors.Join(c.left, err), nil, min(max(2*c.pause, shortestPause), longestPause)
-	} else if c.loaded = false; err == nil {
-		c.left = nil
-	} else {
-		c.left = errors.Join(c.left, err)
-	}
+	return err
 }
 
-// awaitTaker waits for as long as the files move. If most agents stop first, the next election waits for this node.
+func errUnshelved(cause error) error {
+	return fmt.Errorf("the files of the unlogged tables cannot be kept, which empties them: %w", cause)
+}
+
+// awaitTaker waits for as long as the files move. If too many agents stop first, the next election waits for this node.
 func (c *unloggedCargo) awaitTaker(ctx context.Context, epoch uint64) error {
 	var sent int64
-	for moved := time.Now(); time.Since(moved) < openPatience; _ = wait.Sleep(ctx, awaitPause) {
+	for moved, looked := time.Now(), time.Now(); time.Since(moved) < openPatience; _ = wait.Sleep(ctx, cluster.TickInterval) {
 		if now := c.shelves.sent.Load(); now != sent {
 			sent, moved = now, time.Now()
 		}
 		record, taker := c.published.snapshot().Record, c.shelves.taker.Load()
 		switch {
-		case record.Epoch > epoch && record.Primary == c.cfg.Name:
-			return errReelected
-		case record.Epoch > epoch && taker != nil && *taker == record.Primary:
-			return nil
-		case record.Epoch > epoch:
+		case record.Epoch > epoch && !taker.leads(record):
 			return errUntaken
-		case c.majorityHasStopped(ctx):
+		case record.Epoch > epoch && taker.Member == c.cfg.Name:
+			return errReelected
+		case record.Epoch > epoch:
 			return nil
+		case time.Since(moved) > offerInterval && time.Since(looked) > offerInterval:
+			if looked = time.Now(); c.anyway && taker == nil && c.isLastPrimary(ctx) || c.majorityHasStopped(ctx) {
+				return nil
+			}
 		}
 	}
 	return errUntaken
@@ -208,12 +248,19 @@ func (c *unloggedCargo) isLastPrimary(ctx context.Context) bool {
 	})
 }
 
-// shelveAtEnd does what ship has left for then.
+// shelveAtEnd does what stow has left for then. A server may also have been promoted since, with another's files.
 func (a *Agent) shelveAtEnd(ctx context.Context) error {
-	if last := a.shelves.atEnd.Load(); last != nil {
-		if err := last.server.Shelve(ctx); err != nil {
-			return fmt.Errorf("%w: %w; nor can their files: %w", ErrEmptied, last.reason, err)
+	m, ok := a.database.(*managed)
+	if !ok {
+		return nil
+	}
+	if !a.shelves.atEnd.Load() {
+		if used, _ := m.server.UnloggedUse(); !used || !m.server.IsPrimary() {
+			return nil
 		}
+	}
+	if err := m.server.Shelve(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrEmptied, errUnshelved(err))
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func (a *Agent) HandOver(ctx context.Context, timeout time.Duration) error {
 		hasTurn := false
 		if ctx.Err() == nil {
 			var err error
-			if hasTurn, err = a.handOver(ctx, timeout, cargo); err != nil && !errors.Is(err, ErrNotPrimary) && !errors.Is(err, errNeedsFiles) {
+			if hasTurn, err = a.handOver(ctx, timeout, cargo); err != nil && !errors.Is(err, ErrNotPrimary) && (cargo == nil || cargo.held == nil && cargo.lost == nil) {
 				a.log.Warn("stopping without a switchover", "reason", err)
 			}
 		}

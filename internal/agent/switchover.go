@@ -9,7 +9,6 @@ import (
 
 	"holdfast/internal/shared/cluster"
 	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/control/pgservices"
 	"holdfast/internal/shared/wait"
 )
 
@@ -34,6 +33,9 @@ const (
 	// openPatience is how long a switchover waits to hear how it has ended.
 	openPatience = 30 * time.Second
 )
+
+// switchoverReason is how the record lists one.
+const switchoverReason = "switchover"
 
 // ErrNotPrimary is Switchover's answer on any other node.
 var ErrNotPrimary = errors.New("this agent's server is not the primary")
@@ -113,14 +115,13 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		}
 		return cluster.Failover{}, fmt.Errorf("nothing was changed, because %w", reason)
 	}
-	if err = keep.unlogged.check(preparing); err == nil && keep.slots {
+	if to, err = keep.unlogged.prepare(preparing, to, timeout/3); err == nil && keep.slots {
 		to, err = a.awaitSlotCopies(preparing, to)
 	}
 	if err != nil {
 		return unchanged(err)
 	}
 	defer a.published.drain(0)
-	defer keep.unlogged.unload()
 	a.log.Info("beginning a switchover")
 	for attempt := 0; ; attempt++ {
 		if err := a.checkSuccessor(ctx, epoch, to); err != nil && a.hasFailedSince(term) {
@@ -134,19 +135,18 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 			_, err = a.awaitSlotCopies(brief, successor)
 			cancel()
 		}
+		ships := false
 		if err == nil {
-			err = keep.unlogged.load(ctx, successor)
+			ships, err = keep.unlogged.load(ctx, successor)
 		}
-		if errors.Is(err, errNeedsFiles) {
-			return cluster.Failover{}, err
-		}
-		if errors.Is(err, errNoCommit) || errors.Is(err, pgservices.ErrUnloggedData) {
+		if errors.Is(err, errNoCommit) || errors.Is(err, errNoHeir) {
 			return unchanged(err)
 		}
 		if err == nil {
-			if whenQuiet(); a.resign(epoch, successor) {
+			if whenQuiet(); ships && a.couldElect(ctx, epoch) {
+				return keep.unlogged.handTo(ctx, epoch, successor)
+			} else if !ships && a.resign(epoch, successor) {
 				a.handedOver.Store(epoch)
-				keep.unlogged.unload() // this node may be elected again
 				return a.awaitEpochAfter(ctx, epoch)
 			}
 			err = errors.New("too few standbys, or too little of etcd, answered to elect another primary")
@@ -154,7 +154,6 @@ func (a *Agent) switchOver(ctx, wanted context.Context, to string, timeout time.
 		if attempt > longAttempt && errors.Is(err, errUndrained) && a.control.HasOnlyBriefWork() {
 			attempt = longAttempt - 1 // whatever outlasted that one has ended
 		}
-		keep.unlogged.unload()
 		a.published.drain(0)
 		if wait.Sleep(preparing, drainRest) != nil {
 			return unchanged(fmt.Errorf("within %s %w", timeout, err))
@@ -169,7 +168,7 @@ func (a *Agent) resign(epoch uint64, successor string) bool {
 		if s := n.Snapshot(); !s.CanHandOver || s.Record.Epoch != epoch {
 			return n.Tick(now)
 		}
-		return n.Resign(now, "switchover", successor)
+		return n.Resign(now, switchoverReason, successor)
 	})
 	a.post(func(n *cluster.Node, now time.Time) cluster.Output { // by now the snapshot shows it
 		close(asked)
@@ -184,6 +183,21 @@ func (a *Agent) resign(epoch uint64, successor string) bool {
 	}
 	s := a.published.snapshot()
 	return !s.Serving || s.Record.Epoch != epoch
+}
+
+// couldElect is the last look before a shutdown, which cannot be taken back. The standbys and etcd must answer anew, as for resign.
+func (a *Agent) couldElect(ctx context.Context, epoch uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, a.rules.Patience())
+	defer cancel()
+	if _, err := a.store.Read(ctx); err != nil {
+		return false
+	}
+	s := a.published.snapshot()
+	asked, obstacles := a.offer(ctx, shelfOffer{}, "")
+	return s.Serving && s.Record.Epoch == epoch && s.CanHandOver && !s.Record.NeedsVoteOf(a.cfg.Name, func(m cluster.Member) bool {
+		i := slices.Index(asked, m.Name)
+		return i < 0 || obstacles[i] != nil
+	})
 }
 
 const longAttempt = 2

@@ -1,30 +1,21 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"holdfast/internal/shared/cluster"
-	"holdfast/internal/shared/control"
-	"holdfast/internal/shared/control/pgservices"
-	"holdfast/internal/shared/wait"
 )
 
-// How long the traffic is held to make unlogged tables logged: by a switchover, which can be refused, and by a stop.
-const rewritePatience, lastRewritePatience = 5 * time.Second, 20 * time.Second
+// mostUnlogged bounds the bytes that a switchover copies while the traffic is held. A stop has no bound.
+const mostUnlogged = 2 << 30
 
-var (
-	errAlone       = errors.New("most agents have stopped")
-	errUndelivered = errors.New("the rows of the unlogged tables have not reached the standbys, so a failover empties them")
-)
-
-// ErrEmptied is HandOver's, and names the unlogged tables that the stop empties.
+// ErrEmptied is HandOver's, if the stop empties the unlogged tables.
 var ErrEmptied = errors.New("this stop loses data")
 
-// unloggedCargo takes the content of unlogged tables and sequences over the end of an epoch.
+// unloggedCargo takes the content of unlogged tables and sequences over the end of an epoch, as files. See journal/unlogged-tables.md.
 // A cluster that has none pays a listing of its directories.
 type unloggedCargo struct {
 	*Agent
@@ -32,8 +23,8 @@ type unloggedCargo struct {
 	term   primaryTerm
 	had    bool  // it was a primary with some at the outset
 	anyway bool  // it is for a stop, which cannot be refused
-	loaded bool  // some may be logged now
-	left   error // what the last load could not keep, if anyway
+	ready  bool  // prepare has found content, and a standby that can take it
+	lost   error // why the stop has emptied them
 
 	held  error         // why the stop is put off
 	pause time.Duration // before the server is shut down again
@@ -41,167 +32,111 @@ type unloggedCargo struct {
 
 // newCargo returns nil if the engine has no such tables. Nil carries nothing.
 func (a *Agent) newCargo(anyway bool) *unloggedCargo {
-	if m, ok := a.database.(*managed); ok {
-		return &unloggedCargo{Agent: a, db: m, anyway: anyway, term: a.presentTerm(), had: a.published.snapshot().Serving && m.server.DatabasesWithUnlogged(false) != nil}
-	}
-	return nil
-}
-
-func (c *unloggedCargo) carriage(busy bool) pgservices.Carriage {
-	return pgservices.Carriage{Anyway: c.anyway, Busy: busy, Room: pgservices.MostUnlogged, Databases: func() []uint32 { return c.db.server.DatabasesWithUnlogged(busy) }}
-}
-
-// check refuses a switchover before it has held any traffic.
-func (c *unloggedCargo) check(ctx context.Context) error {
-	if c == nil || c.anyway {
+	m, ok := a.database.(*managed)
+	if !ok {
 		return nil
 	}
-	if err := c.db.CheckUnlogged(ctx, c.carriage(false)); errors.Is(err, pgservices.ErrUnloggedData) {
-		return withRemedy(err)
+	c := &unloggedCargo{Agent: a, db: m, anyway: anyway, term: a.presentTerm()}
+	if anyway && a.published.snapshot().Serving {
+		used, sequences := m.server.UnloggedUse()
+		c.had = used || len(sequences) > 0
 	}
-	return nil // load meets any other obstacle again, if it lasts
+	return c
 }
 
-func withRemedy(err error) error {
-	return fmt.Errorf("%w; see to that, make them LOGGED, or give --empty-unlogged", err)
-}
-
-// load is for a drained primary. It returns once the successor has the tables.
-func (c *unloggedCargo) load(ctx context.Context, successor string) error {
-	if c == nil {
-		return nil
-	}
-	if err := c.makeLogged(ctx, false); c.left != nil {
-		c.ship(context.WithoutCancel(ctx))
-		return errNeedsFiles
-	} else if err != nil || !c.loaded {
-		return err
-	}
-	if c.anyway && c.deliver(context.WithoutCancel(ctx)) != nil {
-		return errNoCommit
-	}
-	ctx, cancel := context.WithTimeout(ctx, rewritePatience)
+// hasContent is false only if every unlogged relation is proved to be as a promotion would make it.
+func (c *unloggedCargo) hasContent(ctx context.Context) bool {
+	used, sequences := c.db.server.UnloggedUse()
+	ctx, cancel := context.WithTimeout(ctx, c.rules.Patience())
 	defer cancel()
-	_, err := c.awaitSuccessor(ctx, successor, 0)
-	if err == nil {
-		_, err = c.db.Barrier(ctx)
+	for database, initial := range sequences {
+		used = used || !c.db.SequencesAreAt(ctx, database, initial)
 	}
-	if err != nil && !c.anyway { // or else the longest log wins, which has them
-		return withRemedy(fmt.Errorf("%w: their rows take over %s to reach the standbys", pgservices.ErrUnloggedData, rewritePatience))
-	}
-	return nil
+	return used
 }
 
-// deliver returns once a quorum has the log. It waits for as long as that moves, however slow the link.
-func (c *unloggedCargo) deliver(ctx context.Context) error {
-	var end, furthest control.LSN
-	for moved := time.Now(); time.Since(moved) < 2*rewritePatience; _ = wait.Sleep(ctx, cluster.TickInterval) {
-		attempt, cancel := context.WithTimeout(ctx, c.rules.Patience())
-		p, err := c.db.Positions(attempt)
-		end = cmp.Or(end, p.Flushed)
-		have, sum := 0, control.LSN(0)
-		for _, standby := range p.Standbys {
-			if sum += min(standby.Flushed, end); standby.Counts && standby.Flushed >= end {
-				have++
-			}
-		}
-		if sum > furthest {
-			furthest, moved = sum, time.Now()
-		}
-		if err == nil && have >= need(p) {
-			_, err = c.db.Barrier(attempt)
-		} else if err = errUndelivered; len(p.Standbys) < need(p) && c.majorityHasStopped(attempt) {
-			err = errAlone
-		}
-		if cancel(); err == nil || errors.Is(err, errAlone) {
-			return err
-		}
+// prepare does what can be done while the traffic flows. If there is content, it returns a standby that can take it, and otherwise to.
+func (c *unloggedCargo) prepare(ctx context.Context, to string, patience time.Duration) (heir string, err error) {
+	if c == nil {
+		return to, nil
 	}
-	return errUndelivered
-}
-
-func (c *unloggedCargo) noteBurst(on bool) {
-	c.post(func(n *cluster.Node, now time.Time) cluster.Output { return n.NoteBurst(now, on) })
-}
-
-func (c *unloggedCargo) makeLogged(ctx context.Context, busy bool) (err error) {
-	patience := rewritePatience
-	if c.anyway {
-		patience = lastRewritePatience
+	if c.ready = false; !c.hasContent(ctx) {
+		return to, nil
+	}
+	if heir, err = c.findHeir(ctx, to); err != nil {
+		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	began, carriage := time.Now(), c.carriage(busy)
-	c.noteBurst(carriage.Databases() != nil)
-	c.loaded, err = c.db.CarryUnlogged(ctx, carriage)
-	if c.loaded && err == nil {
-		c.log.Info("made the unlogged tables logged until the next primary serves", "took", time.Since(began).Round(time.Millisecond))
-	}
-	switch {
-	case c.anyway:
-		c.left, err = err, nil
-	case err != nil && ctx.Err() != nil:
-		err = withRemedy(fmt.Errorf("%w: their rewrite takes over %s", pgservices.ErrUnloggedData, patience))
-	case err != nil:
-		err = withRemedy(err)
-	}
-	return err
+	_ = c.db.server.Checkpoint(ctx) // the shutdown writes whatever this has not
+	c.ready = true
+	return heir, nil
 }
 
-// unload ends each attempt. If this node is still the primary, it returns once the traffic may flow.
-func (c *unloggedCargo) unload() {
-	if c == nil {
-		return
+// load is for a drained primary. It reports whether the epoch must end by ship, to that successor.
+func (c *unloggedCargo) load(ctx context.Context, successor string) (ships bool, err error) {
+	if c == nil || c.ready {
+		return c != nil, nil
 	}
-	if c.db.EndCarriage(); c.loaded && c.published.snapshot().Serving {
-		<-c.control.RestoreUnlogged(c.turn.wanted())
+	if !c.hasContent(ctx) {
+		return false, nil
 	}
-	c.loaded = false
-	c.noteBurst(false)
+	_, err = c.findHeir(ctx, successor)
+	return true, err
 }
 
-// stow is for a primary that stops without a successor. The traffic stays held. It reports whether it has the turn by now.
+// handTo ends a switchover by ship.
+func (c *unloggedCargo) handTo(ctx context.Context, epoch uint64, successor string) (cluster.Failover, error) {
+	if err := c.ship(context.WithoutCancel(ctx), successor); err != nil {
+		return cluster.Failover{}, err
+	}
+	return c.awaitEpochAfter(ctx, epoch)
+}
+
+// stow is for a primary that stops without a switchover. The traffic stays held. It reports whether it has the turn by now.
 func (c *unloggedCargo) stow(ctx context.Context, hasTurn bool) bool {
-	if c == nil {
+	if c == nil || c.held != nil {
 		return hasTurn
 	}
-	if c.held == nil && c.shelves.atEnd.Load() == nil && c.db.server.IsPrimary() && c.db.server.DatabasesWithUnlogged(true) != nil {
-		if hasTurn = c.drainAndLog(ctx, hasTurn); c.left != nil {
-			c.ship(ctx)
-		}
+	mayHave := func() bool { return c.db.server.IsPrimary() && c.db.server.HasUnlogged() }
+	if !hasTurn && (mayHave() || c.shelves.shipping.Load()) { // a switchover gives up, unless its files are on their way
+		hasTurn = c.turn.await(ctx) == nil
 	}
-	if c.held != nil {
-		return hasTurn
+	if c.renewTerm(); mayHave() {
+		c.drainAndShip(ctx)
 	}
-	if c.had && c.hasFailedSince(c.term) {
-		c.left = errors.Join(c.left, errFailedMeanwhile)
-	} else if c.loaded {
-		if err := c.deliver(ctx); errors.Is(err, errAlone) {
-			c.log.Warn("no quorum has the rows of the unlogged tables, so they last only if the next election waits for this node, as it does after a stop of all")
-		} else {
-			c.left = errors.Join(c.left, err)
-		}
+	if c.held == nil && c.lost == nil && c.had && c.hasFailedSince(c.term) {
+		c.lost = errFailedMeanwhile
 	}
 	return hasTurn
 }
 
-func (c *unloggedCargo) drainAndLog(ctx context.Context, hasTurn bool) bool {
-	if !hasTurn { // or else the end of a switchover would let the traffic flow
-		waiting, cancel := context.WithTimeout(ctx, 2*rewritePatience)
-		defer cancel()
-		hasTurn = c.turn.await(waiting) == nil // the server stops all the same
-	}
+func (c *unloggedCargo) drainAndShip(ctx context.Context) {
 	draining, cancel := context.WithTimeout(ctx, drainWindow)
 	defer cancel()
-	busy := c.drain(draining, c.published.snapshot().Record.Epoch, false) != nil
-	_ = c.makeLogged(ctx, busy) // left has any error
-	return hasTurn
+	// While transactions run, an empty table may not stay so.
+	if c.drain(draining, c.published.snapshot().Record.Epoch, false) == nil && !c.hasContent(ctx) {
+		return
+	}
+	var heir string
+	var err error
+	if !c.isLastPrimary(ctx) {
+		heir, err = c.findHeir(ctx, "")
+	}
+	switch {
+	case c.isLastPrimary(ctx): // the others may have stopped meanwhile
+		c.shelves.atEnd.Store(true)
+	case err != nil && c.published.snapshot().Serving: // or else to stay would not keep them
+		c.held = err
+	default:
+		_ = c.ship(ctx, heir) // held or lost has any error
+	}
 }
 
 // loss is the outcome of a stop.
 func (c *unloggedCargo) loss() error {
-	if left := cmp.Or(c, &unloggedCargo{}).left; left != nil {
-		return fmt.Errorf("%w: %w", ErrEmptied, left)
+	if c != nil && c.lost != nil {
+		return fmt.Errorf("%w: %w", ErrEmptied, c.lost)
 	}
 	return nil
 }

@@ -395,8 +395,13 @@ func (p *Process) Stop(ctx context.Context) error {
 
 // Shutdown is Stop with another first signal, and more patience.
 func (p *Process) Shutdown(ctx context.Context, signal syscall.Signal, patience time.Duration) error {
+	return p.ShutdownBy(ctx, func(main *os.Process) error { return main.Signal(signal) }, patience)
+}
+
+// ShutdownBy is Shutdown with another way to tell the main process.
+func (p *Process) ShutdownBy(ctx context.Context, tell func(main *os.Process) error, patience time.Duration) error {
 	main, killAt := p.release(), time.Now()
-	if main != nil && main.Signal(signal) == nil && State(main.Pid) != 'T' {
+	if main != nil && tell(main) == nil && State(main.Pid) != 'T' {
 		killAt = killAt.Add(patience)
 	}
 	for {

@@ -22,7 +22,6 @@ const (
 	mySlot      = "MyReplicationSlot"     // *ReplicationSlot
 	isExiting   = "proc_exit_inprogress"  // bool
 	isDying     = "ProcDiePending"        // sig_atomic_t
-	myPort      = "MyProcPort"            // *Port, which begins with the socket
 	myDatabase  = "MyDatabaseId"          // Oid
 
 	clientName   = "application_name"    // *char
@@ -59,7 +58,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myPort, myDatabase} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myDatabase} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

@@ -2,7 +2,6 @@ package loggate
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -26,25 +25,62 @@ func untilShutdown(p process, whole hold) hold {
 	return func(waited time.Duration) bool { return whole(waited) || hasNoReaders(p.symbols) && p.hangUp() }
 }
 
-// hangUp ends a session's connection. That it has been terminated is not enough: one that was cancelled first still answers.
-// It fails for a subscription's worker, which has no client and would tell its publisher.
-func (p process) hangUp() bool {
-	socket, _, _ := p.pointee(myPort, 4) // empty after an error
-	if len(socket) != 4 {
-		return false
+// BeginShutdown starts a fast shutdown that looks like a kill to every client. In a plain one the sessions end one by one, each with a FATAL, and the last
+// may be given the locks of the first. So nobody could claim to have kept a lock, or replay a transaction. Here none runs until all have been cut off.
+// A process that it cannot reach is left to the postmaster.
+func BeginShutdown(postmaster int) error {
+	if err := unix.Kill(postmaster, unix.SIGSTOP); err != nil {
+		return err
 	}
+	signal := func(number unix.Signal, pids ...int) {
+		for _, pid := range pids {
+			_ = unix.Kill(pid, number) // it may have ended, but its parent cannot have reaped it
+		}
+	}
+	var sessions []int
+	if symbols, err := findSymbols(postmaster); err == nil {
+		sessions = slices.DeleteFunc(childrenOf(strconv.Itoa(postmaster)), func(pid int) bool { return !process{pid, symbols}.has(myDatabase, 4) })
+	}
+	signal(unix.SIGSTOP, sessions...)
+	for _, pid := range sessions {
+		process{pid: pid}.hangUp()
+	}
+	signal(unix.SIGTERM, sessions...)
+	signal(unix.SIGINT, postmaster)
+	signal(unix.SIGCONT, append(sessions, postmaster)...)
+	return nil
+}
+
+// hangUp ends a process's connections: a session's to its client, and a subscription's worker's to its publisher.
+// That it has been terminated is not enough: one that was cancelled first still answers.
+func (p process) hangUp() bool {
+	files, listErr := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.pid))
 	pidfd, err := unix.PidfdOpen(p.pid, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(pidfd)
-	fd, err := unix.PidfdGetfd(pidfd, int(binary.NativeEndian.Uint32(socket)), 0)
+	return listErr == nil && !slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		number, _ := strconv.Atoi(file.Name())                                 // the kernel has written it
+		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", p.pid, number)) // it may just have been closed
+		return number > unix.Stderr && strings.HasPrefix(target, "socket:") && shutStream(pidfd, number) != nil
+	})
+}
+
+// shutStream leaves the datagram sockets alone, which all of the server's processes share.
+func shutStream(pidfd, number int) error {
+	fd, err := unix.PidfdGetfd(pidfd, number, 0)
 	if err != nil {
-		return false
+		return err
 	}
 	defer unix.Close(fd)
-	err = unix.Shutdown(fd, unix.SHUT_RDWR)
-	return err == nil || errors.Is(err, unix.ENOTCONN) // the client has reset the connection
+	if kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE); kind != unix.SOCK_STREAM {
+		return err
+	}
+	if err := unix.Shutdown(fd, unix.SHUT_RDWR); !errors.Is(err, unix.ENOTCONN) { // or else the peer has reset the connection
+		return err
+	}
+	return nil
 }
 
 // hasNoReaders is true of a server that admits nobody, and in whose databases are only WAL senders and commits that will not be followed.
@@ -93,14 +129,18 @@ func LogicalSenders(dataDir string) []int {
 }
 
 // childrenAtShutdown is nil unless the postmaster has been told to stop.
-func childrenAtShutdown(dataDir string) (pids []int) {
+func childrenAtShutdown(dataDir string) []int {
 	const statusLine = 7
 	text, _ := os.ReadFile(filepath.Join(dataDir, "postmaster.pid")) // without it nothing is let go
 	lines := strings.Split(string(text), "\n")
 	if len(lines) <= statusLine || !strings.HasPrefix(lines[statusLine], "stopping") {
 		return nil
 	}
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%s/task/%[1]s/children", lines[0])) // likewise
+	return childrenOf(lines[0])
+}
+
+func childrenOf(parent string) (pids []int) {
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%s/task/%[1]s/children", parent)) // one that has gone has none
 	for child := range strings.FieldsSeq(string(children)) {
 		pid, _ := strconv.Atoi(child) // the kernel has written it
 		pids = append(pids, pid)

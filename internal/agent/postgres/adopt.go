@@ -72,9 +72,6 @@ func (s *Server) adopt(ctx context.Context) error {
 	if state := control["Database cluster state"]; state != "shut down" || pgnode.Exists(s.DataPath(pgnode.StandbySignal)) {
 		return fmt.Errorf("only a primary that was stopped cleanly can be adopted, and %s is %q", s.Opts.DataDir, state)
 	}
-	if err := s.checkUnlogged(); err != nil {
-		return err
-	}
 	s.Opts.Log.Info("adopting the existing database", "data_dir", s.Opts.DataDir)
 	if err := s.takeOverOuterConf(ctx); err != nil {
 		return err
@@ -270,6 +267,9 @@ func (s *Server) install(ctx context.Context, statements ...string) error {
 		"ALTER ROLE "+engine.AgentRole+" SUPERUSER LOGIN REPLICATION PASSWORD "+pgconf.Literal(verifier),
 		anchor, subscription.RaiseSubscriptions)
 	if _, err := s.runAlone(ctx, statements...); err != nil {
+		return err
+	}
+	if err := s.shelveAdopted(ctx); err != nil {
 		return err
 	}
 	if err := errors.Join(s.Tools.Write(s.adoptedPath(), nil), s.noteOwned()); err != nil {

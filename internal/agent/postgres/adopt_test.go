@@ -74,10 +74,6 @@ func TestAdoptionKeepsEverythingOrRefuses(t *testing.T) {
 		a.opts.Adopt = true
 		testkit.Must(t, os.Remove(marker))
 
-		a.wantRefusal("unlogged")
-		a.runPlain(settings, "truncate t")
-		a.wantRefusal("unlogged") // its sequence
-		a.runPlain(settings, "truncate t restart identity")
 		a.wantRefusal("commit timestamps")
 
 		a.opts.Settings["track_commit_timestamp"], a.opts.Settings["wal_level"] = "on", "logical"
@@ -87,6 +83,7 @@ func TestAdoptionKeepsEverythingOrRefuses(t *testing.T) {
 		a.want("(select count(pg_xact_commit_timestamp(xmin)) from stamped)", "1")
 		a.want("(select count(*) from pg_replication_slots where slot_name = 'own')", "1")
 		a.want("(select gid from pg_prepared_xacts)", "open")
+		a.want("(select count(*) from t where id = 1) || ' ' || nextval('t_id_seq')", "1 2")
 	})
 }
 

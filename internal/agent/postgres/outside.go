@@ -42,7 +42,7 @@ func (s *Server) takeBack(ctx context.Context) (bool, error) {
 	case mayFound(record) && s.mayAdopt():
 		return true, s.adopt(ctx)
 	case mayFound(record):
-		return true, nil
+		return true, s.shelveAdopted(ctx)
 	case !s.mayAdopt() && slices.Max(append(timelines, 1)) > record.Claimed:
 		return false, s.disown("the database was restored from a backup")
 	}

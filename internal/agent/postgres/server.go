@@ -66,8 +66,9 @@ type Server struct {
 	subscriptions subscriptionKeeper
 	slots         *slots.Keeper
 
-	roleMu   sync.Mutex // orders the writes of role.conf
-	shelving sync.Mutex // keeps a start from removing files that Shelve has yet to link
+	roleMu   sync.Mutex  // orders the writes of role.conf
+	shelving sync.Mutex  // keeps a start from removing files that Shelve has yet to link
+	shutDown atomic.Bool // by Shelve, since the last Stop
 
 	settled *cluster.Position // while the server is detached at that position
 	killed  killed
@@ -137,8 +138,9 @@ func (s *Server) inspect(ctx context.Context) (cluster.Found, error) {
 	found := cluster.Found{HasData: hasData, Instance: s.Instance()}
 	if found.Instance == "" {
 		if err = s.strayServer(); err == nil && hasData && s.ranOutside() {
-			found.HasData, err = s.takeBack(ctx)
-			err = errors.Join(err, s.abandonShelves()) // that server has used the same files
+			if err = s.abandonShelves(); err == nil { // that server has used the same files
+				found.HasData, err = s.takeBack(ctx)
+			}
 		}
 		return found, err
 	}
@@ -336,7 +338,7 @@ func (s *Server) serverInData() int {
 func (s *Server) Stop(ctx context.Context) error {
 	s.ops.Close()
 	s.settled, s.killed = nil, killed{}
-	ran := s.Instance() != ""
+	ran := s.shutDown.Swap(false) || s.Instance() != ""
 	err := s.Process.Kill(ctx)
 	if ran && err == nil {
 		s.noteKill()

@@ -37,6 +37,9 @@ const (
 	// shelvePatience ends a shutdown that hangs before a supervisor does.
 	shelvePatience = time.Minute
 
+	// sendersPatience is ample for a standby that has kept up. The successor archives what is left.
+	sendersPatience = 2 * time.Second
+
 	// oneCheckpoint is more than a checkpoint's record takes with a page's header, and less than two records.
 	oneCheckpoint = 200
 )
@@ -52,17 +55,32 @@ func (n shelfNote) endsAt(end cluster.Position) bool {
 }
 
 // Shelve shuts a primary down, and keeps its unlogged relations for a promotion that follows with no other primary between.
-func (s *Server) Shelve(ctx context.Context) error {
+func (s *Server) Shelve(ctx context.Context) error { return s.shelve(ctx, shelvePatience, func() {}) }
+
+// ShelveForSuccessor is Shelve while clients wait. It calls ended once the server has, or has failed to.
+func (s *Server) ShelveForSuccessor(ctx context.Context, ended func()) error {
+	return s.shelve(ctx, sendersPatience, ended)
+}
+
+// shelve gives the archive and the standbys that long to take the shutdown checkpoint.
+func (s *Server) shelve(ctx context.Context, lingering time.Duration, ended func()) error {
 	s.shelving.Lock()
 	defer s.shelving.Unlock()
 	if !s.IsPrimary() {
 		return errors.New("the server has ended")
 	}
 	instance := s.Instance()
-	if err := s.shutDownCleanly(ctx); err != nil {
+	err := s.shutDownCleanly(ctx, lingering)
+	s.shutDown.Store(err == nil)
+	if ended(); err != nil {
 		return err
 	}
 	defer s.noteStop()
+	return s.shelveStopped(ctx, func(checkpoint cluster.Position) { s.archive.MarkShutdown(instance, checkpoint) })
+}
+
+// shelveStopped is for a primary that has shut down. It calls then, whether or not the shelves are whole.
+func (s *Server) shelveStopped(ctx context.Context, then func(checkpoint cluster.Position)) error {
 	control, err := s.ControlData(ctx)
 	if err != nil {
 		return err
@@ -75,7 +93,7 @@ func (s *Server) Shelve(ctx context.Context) error {
 		return err
 	}
 	checkpoint := cluster.Position{Epoch: control.Number("Latest checkpoint's TimeLineID"), LSN: at}
-	defer s.archive.MarkShutdown(instance, checkpoint)
+	defer then(checkpoint)
 	if err := s.fillShelves(control); err != nil {
 		return err
 	}
@@ -84,11 +102,21 @@ func (s *Server) Shelve(ctx context.Context) error {
 }
 
 // shutDownCleanly does not wait for consumers of changes, which go on from their slots. Nor does it for standbys that may have gone, once nobody could be told of a commit.
-func (s *Server) shutDownCleanly(ctx context.Context) error {
+func (s *Server) shutDownCleanly(ctx context.Context, lingering time.Duration) error {
 	var watch sync.WaitGroup
 	defer watch.Wait()
 	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
+	postmaster := s.Process.PID()
+	watch.Go(func() {
+		for written := false; !written && wait.Sleep(watching, 3*reloadMargin) == nil; {
+			control, _ := s.ControlData(watching) // it is read again
+			written = control["Database cluster state"] == "shut down"
+		}
+		if wait.Sleep(watching, lingering) == nil && postmaster > 0 && s.serverInData() == postmaster {
+			_ = syscall.Kill(postmaster, syscall.SIGQUIT) // it may have ended
+		}
+	})
 	watch.Go(func() {
 		for wait.Sleep(watching, reloadMargin) == nil {
 			for _, sender := range loggate.LogicalSenders(s.Opts.DataDir) {
@@ -99,7 +127,7 @@ func (s *Server) shutDownCleanly(ctx context.Context) error {
 			}
 		}
 	})
-	return s.Process.Shutdown(ctx, syscall.SIGINT, shelvePatience)
+	return s.Process.ShutdownBy(ctx, func(postmaster *os.Process) error { return loggate.BeginShutdown(postmaster.Pid) }, shelvePatience)
 }
 
 func (s *Server) fillShelves(control pgnode.ControlData) error {
@@ -196,6 +224,13 @@ func (s *Server) readShelfNote() (note shelfNote, ok bool) {
 	text, _ := os.ReadFile(s.DataPath(shelfName)) // there is seldom one
 	ok = json.Unmarshal(text, &note) == nil
 	return note, ok
+}
+
+// HasShelves reports whether a server that is about to be promoted has those for the end of its log.
+func (s *Server) HasShelves() bool {
+	s.shelving.Lock()
+	defer s.shelving.Unlock()
+	return s.settled != nil && s.hasShelvesFor(*s.settled)
 }
 
 func (s *Server) hasShelvesFor(end cluster.Position) bool {

@@ -12,6 +12,9 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
 	"holdfast/internal/agent/postgres/pgconf"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
@@ -180,6 +183,9 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 	if err := s.clearShelves(); err != nil {
 		return err
 	}
+	var syncs errgroup.Group
+	defer syncs.Wait() //nolint:errcheck // only after another error
+	syncs.SetLimit(syncsAtOnce)
 	for archive := tar.NewReader(r); ; {
 		header, err := archive.Next()
 		if err != nil {
@@ -187,32 +193,43 @@ func (s *Server) TakeShelves(ctx context.Context, r io.Reader) (err error) {
 		}
 		if header.Name == shelfName {
 			note, err := io.ReadAll(archive)
-			if err != nil {
+			if err := errors.Join(err, syncs.Wait()); err != nil {
 				return err
 			}
 			return s.sealShelves(note)
 		}
-		if err := s.takeFile(header, archive); err != nil {
+		file, err := s.takeFile(header, archive)
+		if err != nil {
 			return err
 		}
+		syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
 	}
 }
 
-func (s *Server) takeFile(header *tar.Header, content io.Reader) error {
+// takeFile returns a file that has yet to be synced. The disk works on each part while the next arrives.
+func (s *Server) takeFile(header *tar.Header, content io.Reader) (*os.File, error) {
+	const part = 8 << 20
 	if parseRelationFile(header.Name).relation == "" {
-		return fmt.Errorf("%q is no relation's file", header.Name)
+		return nil, fmt.Errorf("%q is no relation's file", header.Name)
 	}
 	path, err := s.placeOnShelf(s.DataPath(header.Name))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := checkShelfRoom(filepath.Dir(path), header.Size); err != nil {
-		return err
+		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, s.Tools.FileMode(path))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, s.Tools.Own(path), file.Sync(), file.Close())
+	err = s.Tools.Own(path)
+	for at := int64(0); at < header.Size && err == nil; at += part {
+		_, err = io.CopyN(file, content, min(part, header.Size-at))
+		_ = unix.SyncFileRange(int(file.Fd()), at, part, unix.SYNC_FILE_RANGE_WRITE) // the sync reports
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

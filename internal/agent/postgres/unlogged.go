@@ -1,32 +1,19 @@
 package postgres
 
 import (
-	"bytes"
+	"context"
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
 	"holdfast/internal/agent/postgres/pgnode"
+	"holdfast/internal/shared/cluster"
+	"holdfast/internal/shared/control/pgservices"
 )
-
-// checkUnlogged refuses a database that would lose something when it starts as a standby,
-// since PostgreSQL then puts each unlogged relation's init file in the place of its data.
-func (s *Server) checkUnlogged() error {
-	for _, path := range UnloggedFiles(s.Opts.DataDir) {
-		if used, err := isUsed(path); err != nil {
-			return err
-		} else if used {
-			return fmt.Errorf("the unlogged table or sequence in %s would be emptied, now and at every failover; "+
-				"start PostgreSQL yourself, make it LOGGED or TRUNCATE it with RESTART IDENTITY, and stop PostgreSQL again", path)
-		}
-	}
-	return nil
-}
 
 // UnloggedFiles lists the first file of each unlogged relation.
 func UnloggedFiles(dataDir string) (paths []string) {
@@ -44,32 +31,51 @@ func (s *Server) IsPrimary() bool {
 	return s.Instance() != "" && !pgnode.Exists(s.DataPath(pgnode.StandbySignal))
 }
 
-// DatabasesWithUnlogged gives the OIDs of those with such a relation. A running server extends a file before it fills the page.
-func (s *Server) DatabasesWithUnlogged(evenEmpty bool) (oids []uint32) {
+// HasUnlogged reports whether there is any unlogged relation, be it empty.
+func (s *Server) HasUnlogged() bool { return UnloggedFiles(s.Opts.DataDir) != nil }
+
+// UnloggedUse reports whether an unlogged table has a page, which a running server adds to the file before it fills it. An index only follows its table.
+// Otherwise it gives the state to which a promotion would set each unlogged sequence, by database. Only the server knows their present ones.
+func (s *Server) UnloggedUse() (used bool, sequences map[uint32]pgservices.SequenceStates) {
+	const sequenceMagic, magicFromEnd, stateSize, calledOffset = 0x1717, 8, 24, 16
+	sequences = map[uint32]pgservices.SequenceStates{}
 	for _, path := range UnloggedFiles(s.Opts.DataDir) {
-		if info, err := os.Stat(path); err == nil && info.Size() == 0 && !evenEmpty {
+		main, mainErr := os.Stat(path)
+		empty, err := firstPage(path + initFork)
+		if errors.Is(mainErr, os.ErrNotExist) || errors.Is(err, os.ErrNotExist) { // it has been dropped
 			continue
+		} else if mainErr != nil || err != nil || len(empty) == 0 && main.Size() > 0 {
+			return true, nil
 		}
-		if oid, err := strconv.ParseUint(filepath.Base(filepath.Dir(path)), 10, 32); err == nil && !slices.Contains(oids, uint32(oid)) {
-			oids = append(oids, uint32(oid))
+		if end := len(empty) - magicFromEnd; end >= stateSize && binary.NativeEndian.Uint32(empty[end:]) == sequenceMagic {
+			oid, _ := strconv.ParseUint(filepath.Base(filepath.Dir(path)), 10, 32) // no database has zero, so that counts as moved
+			name, _ := filepath.Rel(s.Opts.DataDir, path)                          // it is below that
+			if sequences[uint32(oid)] == nil {
+				sequences[uint32(oid)] = pgservices.SequenceStates{}
+			}
+			state := empty[end-stateSize:]
+			sequences[uint32(oid)][name] = pgservices.SequenceState{Last: int64(binary.NativeEndian.Uint64(state)), Called: state[calledOffset] != 0}
 		}
 	}
-	return oids
+	return false, sequences
 }
 
-// isUsed is true of a table that has a page, and of a sequence that has moved. An index only follows its table.
-func isUsed(path string) (bool, error) {
-	const sequenceMagic, magicFromEnd, stateSize = 0x1717, 8, 24
-	first, err := firstPage(path)
-	if err != nil {
-		return false, err
+// Checkpoint may be called beside an op.
+func (s *Server) Checkpoint(ctx context.Context) error {
+	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer own.Close()
+	return own.Exec(ctx, "checkpoint")
+}
+
+// shelveAdopted is for a primary that another has stopped, and that is about to start as a standby. A crash has left nothing to keep.
+func (s *Server) shelveAdopted(ctx context.Context) error {
+	if !s.HasUnlogged() {
+		return s.clearShelves()
 	}
-	empty, err := firstPage(path + initFork)
-	if len(empty) < magicFromEnd+stateSize || len(first) != len(empty) {
-		return len(empty) == 0 && len(first) > 0, err
+	if control, err := s.ControlData(ctx); err != nil || control["Database cluster state"] != "shut down" {
+		return err
 	}
-	end := len(empty) - magicFromEnd
-	return binary.NativeEndian.Uint32(empty[end:]) == sequenceMagic && !bytes.Equal(first[end-stateSize:end], empty[end-stateSize:end]), err
+	return s.shelveStopped(ctx, func(cluster.Position) {})
 }
 
 func firstPage(path string) ([]byte, error) {

@@ -97,19 +97,19 @@ func (s *Server) takeOverUpgraded(ctx context.Context, control pgnode.ControlDat
 	if err := s.keepFormerSettings(ctx, note); err != nil {
 		return err
 	}
-	return s.leaveFormerTimelines(notedTimeline(note))
+	return s.leaveFormerTimelines(ctx, notedTimeline(note))
 }
 
 // leaveFormerTimelines makes a backup of a stopped database that has come from a cluster, so that its recovery ends above that cluster's timelines.
 // It spares one of which a base backup has been archived, since a restore of that would not get across the gap.
-func (s *Server) leaveFormerTimelines(noted uint64) error {
+func (s *Server) leaveFormerTimelines(ctx context.Context, noted uint64) error {
 	names, err := s.wal.Files()
 	if err != nil || noted == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".backup") }) {
 		return err
 	}
 	last := noted + 2*noteInterval
 	s.Opts.Log.Info("skipping the timelines that the database may have had before it was upgraded", "last", last)
-	if err := s.wal.WriteHistories(nil, last); err != nil {
+	if err := errors.Join(s.shelveAdopted(ctx), s.wal.WriteHistories(nil, last)); err != nil {
 		return err
 	}
 	return s.Tools.Write(s.DataPath(recoverySignal), []byte(skipSignal))
@@ -141,5 +141,5 @@ func (s *Server) skipSettings() (settings []string) {
 			settings = append(settings, name+"=")
 		}
 	}
-	return append(settings, pgconf.EndCommand+"=", "restore_command=false", "recovery_target_timeline=current")
+	return append(settings, pgconf.EndCommand+"="+unshelveCommand, "restore_command=false", "recovery_target_timeline=current")
 }

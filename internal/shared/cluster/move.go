@@ -120,7 +120,16 @@ func (n *Node) farPatience(name string, near time.Duration) time.Duration {
 // moveHangs reports whether a far winner should make way. The old voters would wait for it for as long as they hear it.
 func (n *Node) moveHangs() bool {
 	r := n.reign
-	return r.appointed != nil && !r.barrier && n.record.Far(n.name()) && n.since(r.appointedAt) > 2*n.cfg.stallTimeout()
+	return r.appointed != nil && !r.barrier && n.record.Far(n.name()) && n.since(later(r.appointedAt, r.copiedAt)) > 2*n.cfg.stallTimeout()
+}
+
+// NoteCopy says that files which a promotion needs are still arriving, so that it does not hang.
+func (n *Node) NoteCopy(now time.Time) Output {
+	return n.step(now, func() {
+		if n.reign != nil {
+			n.reign.copiedAt = now
+		}
+	})
 }
 
 // farTrip is Snapshot.FarTrip.

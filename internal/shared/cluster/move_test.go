@@ -94,6 +94,24 @@ func TestAFarWinnerThatCannotCommitMakesWay(t *testing.T) {
 	}
 }
 
+// The files of unlogged tables are kept for the end of the last epoch that opened.
+func TestTheHomeFollowsNoFarWinnerBeforeItOpens(t *testing.T) {
+	w := calmRegions(t)
+	w.tendMoves()
+	w.askMove()
+	w.runUntil(time.Second, func() bool { return w.record.Claimed > w.record.Epoch })
+	w.hosts[4].stalled, w.hosts[5].stalled = true, true
+	w.run(3 * time.Second)
+	if w.hosts[3].server.epoch != w.record.Claimed {
+		t.Fatal("db4 has not been promoted")
+	}
+	for _, h := range w.hosts[:3] {
+		if h.server != nil && h.server.following == w.record.Claimed {
+			t.Errorf("%s follows it", h.member.Name)
+		}
+	}
+}
+
 func TestAFarWinnerHasNoOldVoterRebuiltBeforeItOpens(t *testing.T) {
 	w := calmRegions(t)
 	old := w.primary()

@@ -17,6 +17,7 @@ type reign struct {
 	// appointed is the start of the epoch's opening; nil once it has opened.
 	appointed   *Appoint
 	appointedAt time.Time
+	copiedAt    time.Time // see NoteCopy
 	openedAt    time.Time
 	barrier     bool      // one has committed in this epoch
 	leasedAt    time.Time // the last moment with a lease

@@ -45,9 +45,15 @@ func (n *Node) serveNotice() {
 	case n.storedAt.Before(notice.given):
 		n.update(func(*Record) bool { return false })
 	case n.couldElect(Restarted, answered):
-		flushed := n.server.status.Flushed
-		n.resign(notice.reason)
-		n.watch.prefer, n.server.stoodDown = notice.prefer, stoodDown{n.now, flushed}
+		n.standDown(notice.reason, notice.prefer)
+	}
+}
+
+func (n *Node) standDown(reason, prefer string) {
+	flushed, wasOpen := n.server.status.Flushed, n.isOpen()
+	n.resign(reason)
+	if n.watch.prefer = prefer; wasOpen {
+		n.server.stoodDown = stoodDown{n.now, flushed}
 	}
 }
 

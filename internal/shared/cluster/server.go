@@ -209,15 +209,16 @@ func (n *Node) Finished(now time.Time, id uint64, result Result) Output {
 
 // Exited reports that the server has ended by itself. If an op was starting it
 // and succeeds all the same, the next one finds it gone.
-func (n *Node) Exited(now time.Time) Output { return n.ShutDown(now, "") }
+func (n *Node) Exited(now time.Time) Output { return n.ShutDown(now, "", "") }
 
-// ShutDown is Exited for a server that the driver has ended. A primary asks for that successor, as in Resign.
-func (n *Node) ShutDown(now time.Time, prefer string) Output {
+// ShutDown is Exited for a server that the driver has ended, for that reason. A primary asks for that successor, as in Resign.
+func (n *Node) ShutDown(now time.Time, reason, prefer string) Output {
 	return n.step(now, func() {
 		switch {
+		case n.reign != nil && reason != "":
+			n.standDown(reason, prefer)
 		case n.reign != nil:
 			n.resign("the server on " + n.name() + " ended")
-			n.watch.prefer = prefer
 		case n.server.runs() && !n.server.doing(OpRebuild):
 			n.note("the server has ended")
 			n.stopServer()
@@ -485,6 +486,8 @@ func (n *Node) join() {
 		s.problem = "the data directory holds another cluster's database; empty it to let this member join"
 	case beat == nil:
 		n.expect()
+	case !beat.Open && n.record.Far(beat.Upstream.Name) && !n.record.Far(n.name()):
+		// It needs no standby here. If it never opens, the home elects again on the log for which the unlogged tables are kept.
 	case !beat.Upstream.History.Contains(at):
 		n.replace(beat, "the log ends at "+at.String()+", off the surviving history")
 	case !beat.Upstream.History.Contains(s.settled.reach()):

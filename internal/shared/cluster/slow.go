@@ -94,33 +94,6 @@ type logSpeed struct {
 	peakRate float64 // in bytes a second
 	rateFrom LSN
 	rateAt   time.Time
-
-	burst burst
-}
-
-// burst is log that the primary's own agent has caused, and that says nothing of the node's health until the quorum has it.
-type burst struct {
-	on    bool
-	ended time.Time
-	end   LSN
-}
-
-// lasts takes a sample. For a while after the burst, one may still predate its end.
-func (b *burst) lasts(now time.Time, flushed, confirmed LSN) bool {
-	if b.on || now.Sub(b.ended) < slowMemory {
-		b.end = flushed
-		return true
-	}
-	return confirmed < b.end
-}
-
-// NoteBurst says that the agent begins or has ceased to write much log, for which the primary must not be found slow.
-func (n *Node) NoteBurst(now time.Time, on bool) Output {
-	return n.step(now, func() {
-		if n.isOpen() && n.reign.speed.burst.on != on {
-			n.reign.speed.burst.on, n.reign.speed.burst.ended = on, now
-		}
-	})
 }
 
 // observeSpeed takes the Status of a primary.
@@ -129,10 +102,6 @@ func (n *Node) observeSpeed(status *Status) {
 		return
 	}
 	v, flushed := &n.reign.speed, status.Flushed.LSN
-	if v.burst.lasts(n.now, flushed, n.confirmed(status)) {
-		*v = logSpeed{burst: v.burst, observed: n.now, quickCommits: v.quickCommits, peakRate: v.peakRate, rateFrom: flushed, rateAt: n.now}
-		return
-	}
 	elapsed := min(n.since(v.observed), 2*n.cfg.HeartbeatInterval()) // more was this agent's own delay
 	before := v.replication.reached
 	if v.observed = n.now; n.since(v.rateAt) >= slowMemory {

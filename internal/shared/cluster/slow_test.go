@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"holdfast/internal/shared/cluster"
 )
 
 // stutter turns a fault on for down and off for up, until it is ended.
@@ -103,21 +101,6 @@ func TestASlowPrimaryStaysIfNobodyWouldDoBetter(t *testing.T) {
 				t.Errorf("%+v", w.record.Failovers)
 			}
 		})
-	}
-}
-
-func TestAPrimaryIsNotSlowForItsAgentsOwnBurst(t *testing.T) {
-	w, primary, _ := calm(t, 3)
-	note := func(on bool) {
-		primary.post(primary.node, func(n *cluster.Node, now time.Time) cluster.Output { return n.NoteBurst(now, on) })
-	}
-	w.lightLoad()
-	note(true)
-	if primary.slowSenders(800 * ms); w.opensWithin(20 * time.Second) {
-		t.Fatalf("%+v", w.record.Failovers)
-	}
-	if note(false); !w.opensWithin(6 * time.Second) {
-		t.Error("a slowness that has outlasted the burst is borne")
 	}
 }
 

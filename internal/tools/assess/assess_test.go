@@ -109,8 +109,8 @@ func TestARoleWithNoPrivilegeAssessesAServerAndItsLog(t *testing.T) {
 			if fmt.Sprint(got) != fmt.Sprint(want) || r.Total.Transactions != len(traffic)+2 || r.Total.Unknown != 3 {
 				t.Errorf("%s gave %v, and not %v:\n%s", name, got, want, &text)
 			}
-			if len(r.Obstacles) != 1 || !slices.Equal(r.Obstacles[0].Names, []string{"app: public.cache"}) {
-				t.Errorf("the obstacles are %v", r.Obstacles)
+			if len(r.Obstacles) != 0 || !slices.ContainsFunc(r.Notes, func(f assess.Finding) bool { return slices.Equal(f.Names, []string{"app: public.cache"}) }) {
+				t.Errorf("the obstacles are %v, and the notes %v", r.Obstacles, r.Notes)
 			}
 			if all := fmt.Sprint(r, &text); strings.Contains(all, "secret") || strings.Contains(all, "7654321") || !strings.Contains(all, "app: insert into cache values (?)") {
 				t.Errorf("the report has a value, or lacks a statement:\n%s", &text)

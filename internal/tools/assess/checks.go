@@ -62,13 +62,10 @@ var serverChecks = []check{
 }
 
 var databaseChecks = []check{
-	{obstacle, "These unlogged tables are not empty, and would be emptied", "ALTER TABLE ... SET LOGGED, or TRUNCATE ... RESTART IDENTITY.",
+	{note, "These unlogged tables have been used, and a failover empties them", "ALTER TABLE ... SET LOGGED, if their rows matter.",
 		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'r' and pg_relation_size(oid) > 0`},
-	{obstacle, "These unlogged sequences have been used, and would start again", "ALTER SEQUENCE ... SET LOGGED, or RESTART.",
-		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'S' and not pg_is_in_recovery()
-			and case when relkind = 'S' and has_sequence_privilege(oid, 'select, usage') then pg_sequence_last_value(oid) is not null end`},
-	{note, "The role may not read these unlogged sequences, which stop an adoption if they have been used", "Grant it SELECT on them, or ALTER SEQUENCE ... SET LOGGED.",
-		`select oid::regclass::text from pg_class where relpersistence = 'u' and case when relkind = 'S' then not has_sequence_privilege(oid, 'select, usage') end`},
+	{note, "These sequences are unlogged, and start again at a failover", "ALTER SEQUENCE ... SET LOGGED, if a logged table has their values.",
+		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'S'`},
 	{note, "With these login triggers each session keeps a backend, and ends at a failover", "Drop them, or allow for every session in backends.",
 		`select evtname from pg_event_trigger where evtevent = 'login' and evtenabled <> 'D'`},
 	{note, "These extensions may connect to the server directly, which it will refuse", "Point them at a proxy, or admit them in agent.hba.",

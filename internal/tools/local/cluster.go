@@ -20,7 +20,7 @@ import (
 const (
 	proxyStopPatience = 2 * time.Second
 	agentStopPatience = 5 * time.Second
-	cargoStopPatience = 2 * time.Minute // beside unlogged tables, which a stop rewrites
+	cargoStopPatience = 2 * time.Minute // beside unlogged tables, for which a stop writes a checkpoint
 )
 
 type phase int

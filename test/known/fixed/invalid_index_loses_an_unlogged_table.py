@@ -4,7 +4,7 @@ Versions: 15 and 18
 Steps: CREATE INDEX CONCURRENTLY fails on such a table for a duplicate and for an expression, and leaves invalid indexes. Another table has an index whose
 function calls a second one by its bare name (15 only, since 18 refuses to make that). A third passes 256 MB. Stop `holdfast up`, and start the agent.
 Then have a prepared transaction lock a table, and stop `holdfast up` again. Do that once more, with something in the way of the files that the stop keeps.
-Expected: all have their rows, and the indexes are as they were. The last stop names that table and fails.
+Expected: all have their rows, and the indexes are as they were. The last stop says that it loses them, and fails.
 Before: all three were emptied, and `holdfast up` exited with 0.
 """
 
@@ -39,7 +39,7 @@ def steps(db):
     (db.dir / "db1/data/pgsql_tmp.holdfast.unlogged/obstacle").mkdir(parents=True)
     db.stop()
     said = (db.root / "up.log").read_text()
-    assert db.up.returncode == 1 and "public.computed" in said.rpartition("this stop loses data")[2], f"holdfast up exited with {db.up.returncode}: {said[-500:]}"
+    assert db.up.returncode == 1 and "this stop loses data: the files of the unlogged tables" in said, f"holdfast up exited with {db.up.returncode}: {said[-500:]}"
 
 
 case(steps, replicas=0, settings={"max_prepared_transactions": "1"})

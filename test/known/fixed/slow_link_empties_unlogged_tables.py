@@ -26,7 +26,6 @@ def steps(db):
     if os.environ.get("HOW") == "switchover":
         result = db.holdfast("switchover")
         outcome = f"the switchover said {result.stdout}{result.stderr}"
-        server.execute("CREATE TABLE later ()")  # it commits behind the rewrite's log
     else:
         hosts.agents[primary].terminate()
         assert hosts.agents[primary].wait() == 0, (db.root / f"{primary}.log").read_text()[-500:]

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"holdfast/internal/shared/control"
 )
 
 // In the log, autovacuum's ANALYZE looks like that of a CALL which has also notified or filled an unlogged table.
@@ -55,10 +57,10 @@ func (b *analysisBook) doubted(ctx context.Context, s *Services) (map[uint32]tim
 	doubted := map[uint32]time.Time{}
 	for database, at := range since {
 		var may bool
-		err := s.visitUnlogged(ctx, database, func(conn *pgx.Conn, _ string) error {
+		err := s.visitByOID(ctx, database, func(conn *pgx.Conn) error {
 			return conn.QueryRow(ctx, mayHaveAnalyzedQuery, at).Scan(&may)
 		})
-		if err != nil && !errors.Is(err, ErrUnloggedData) { // which is of a database that takes no connections
+		if err != nil && !errors.Is(err, control.ErrNoDatabase) {
 			return nil, err
 		}
 		for xid, at := range b.excused {

@@ -1,12 +1,10 @@
 do $$
 declare
-  logged constant boolean := LOGGED;
   -- The note has each relation's OID and name, since a restored dump has the note and other OIDs.
   noted constant text[] := string_to_array((select split_part(s, '=', 2) from pg_db_role_setting join pg_database d on d.oid = setdatabase, unnest(setconfig) s
     where datname = current_database() and pg_get_userbyid(setrole) = session_user and starts_with(s, 'holdfast.unlogged=')), ' ');
-  given constant oid[] := case when logged then 'RELATIONS'::oid[] else array(select oid from pg_class where relkind in ('r', 'S')
-    and oid || ':' || encode(namesend(relname), 'hex') in (select unnest(noted))) end;
-  relations constant oid[] := array(select oid from pg_class where oid = any (given) and relpersistence = case when logged then 'u' else 'p' end);
+  relations constant oid[] := array(select oid from pg_class where relkind in ('r', 'S') and relpersistence = 'p'
+    and oid || ':' || encode(namesend(relname), 'hex') in (select unnest(noted)));
   -- A table takes its own sequences along, whatever they were.
   others constant oid[] := array(select s.oid from pg_depend join pg_class s on s.oid = objid and relkind = 'S' and relpersistence = 'p'
     where classid = 'pg_class'::regclass and refclassid = classid and refobjid = any (relations) and s.oid <> all (relations));
@@ -31,8 +29,7 @@ begin
     drop table pg_temp.never;
   end if;
   for one in select oid from pg_class where oid = any (relations) order by relkind = 'S', oid loop
-    change := format('alter %s %s set %s', (select case relkind when 'S' then 'sequence' else 'table only' end from pg_class where oid = one),
-      one, case when logged then 'logged' else 'unlogged' end);
+    change := format('alter %s %s set unlogged', (select case relkind when 'S' then 'sequence' else 'table only' end from pg_class where oid = one), one);
     -- Before 17 an index's function may count on the search path. It runs as the table's owner, so it gets that role's.
     path := own_path;
     if current_setting('server_version_num')::int < 170000 and exists (select from pg_index where indrelid = one and indisvalid and coalesce(indexprs, indpred) is not null) then
@@ -47,17 +44,14 @@ begin
     perform pg_catalog.set_config('search_path', own_path, true);
   end loop;
   update pg_index i set indpred = was.indpred, indisvalid = false, indisready = was.indisready from unnest(invalid) was where i.indexrelid = was.indexrelid;
-  -- A rewritten sequence still takes its next 32 values to be in the log already.
-  for one in select oid from pg_class where logged and oid = any (relations) and relkind = 'S' loop
-    execute format('select setval(tableoid, last_value, is_called) from %s', one);
-  end loop;
   foreach one in array others loop
     execute format('alter sequence %s set logged', one);
+    -- A rewritten sequence still takes its next 32 values to be in the log already.
+    execute format('select setval(tableoid, last_value, is_called) from %s', one);
   end loop;
   update pg_constraint set contype = 'f' where oid = any (keys);
-  if exists (select from pg_class where oid = any (relations) and (relpersistence = 'p') <> logged) then
+  if exists (select from pg_class where oid = any (relations) and relpersistence = 'p') then
     raise lock_not_available using message = 'a relation has just been renamed';
   end if;
-  execute format('alter role session_user in database %I ', current_database()) || case when logged then format('set holdfast.unlogged = %L',
-    array_to_string(noted || array(select oid || ':' || encode(namesend(relname), 'hex') from pg_class where oid = any (relations)), ' ')) else 'reset holdfast.unlogged' end;
+  execute format('alter role session_user in database %I reset holdfast.unlogged', current_database());
 end $$

@@ -59,7 +59,6 @@ type Services struct {
 	terminates terminates
 	stop       context.CancelFunc // ends their following
 	ddlSecret  string
-	unlogged   unloggedKeeper
 	watchers   watchers
 }
 
@@ -98,7 +97,6 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 		scans:     newPool(maintenance, amend, 1, 1),
 		general:   newPool(maintenance, amend, generalConnections, generalConnections),
 		borrowing: semaphore.NewWeighted(1),
-		unlogged:  unloggedKeeper{turn: semaphore.NewWeighted(1)},
 		visits:    make(chan struct{}, visitConnections),
 		watchers:  watchers{logins: semaphore.NewWeighted(visitConnections), all: map[watched]*watcher{}, room: watchConnections},
 	}

@@ -79,7 +79,7 @@ func (s *seal) commitBarrier(ctx context.Context) {
 }
 
 func (s *seal) run(ctx context.Context) {
-	began, restored := time.Now(), s.RestoreUnlogged(ctx)
+	began, restored := time.Now(), s.restoreUnlogged(ctx)
 	release := sync.OnceFunc(func() {
 		<-restored
 		close(s.first)
