@@ -51,8 +51,9 @@ type sourceFile struct {
 type mender struct {
 	*Server
 	src           *source
-	dirs          []string      // that listFiles has been through
-	own           []string      // see ownFiles
+	dirs          []string // that listFiles has been through
+	own           []string // see ownFiles
+	places        places
 	resumed       bool          // an earlier rebuild has left files here
 	keepsBacklog  bool          // the log that the archive lacks stays, and so does its slot
 	sound         cluster.LSN   // see token

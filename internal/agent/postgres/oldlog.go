@@ -49,9 +49,9 @@ func (s *Server) checkLogStamp() error {
 	return nil
 }
 
-// forgetLogStamp is for a database that has been put together from others' files.
+// forgetLogStamp is for a database that has been put together from others' files. The data directory's goes too.
 func (s *Server) forgetLogStamp() error {
-	return errors.Join(pgnode.RemoveIfExists(s.stampPath(s.LogDir())), pgnode.SyncDir(s.LogDir()))
+	return errors.Join(pgnode.RemoveIfExists(s.stampPath(s.LogDir()), s.stampPath(s.Opts.DataDir)), pgnode.SyncDir(s.LogDir()), pgnode.SyncDir(s.Opts.DataDir))
 }
 
 // recentBytes is how much of the tables is read at least, the files that changed last first.

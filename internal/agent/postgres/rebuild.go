@@ -78,7 +78,7 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 	}
 	// What is no longer there will be the source's, and may be left half fetched.
 	p.Files = slices.DeleteFunc(p.Files, func(name string) bool { return !isThere(s.DataPath(name)) })
-	m := &mender{Server: s, src: src, own: p.Files, resumed: resumed}
+	m := &mender{Server: s, src: src, own: p.Files, resumed: resumed, places: places{}}
 	// A failure is the data's fault only if the source is still there.
 	hopeless := func(err error) bool { return err != nil && !errors.Is(err, errNotStarted) && src.ask(ctx) == nil }
 	defer func() { s.noteSource(src, hopeless(err)) }()
@@ -242,7 +242,7 @@ func (m *mender) replay(ctx context.Context, p progress) error {
 		return err
 	}
 	m.Opts.Log.Info("replayed", "to", settled.Position.String(), "took", time.Since(began).Round(time.Millisecond))
-	if err := m.forgetLogStamp(); err != nil {
+	if err := errors.Join(m.checkPlaces(p), m.forgetLogStamp()); err != nil {
 		return err
 	}
 	return m.finishData()

@@ -15,6 +15,7 @@ const restampFile = "restamp"
 // restampScript runs in the data directory, and takes the stamps' name. Its notes lie beside it, with the stamps' time.
 const restampScript = `for stamp in pg_tblspc/*/PG_*/"$1"; do
   test -d "$stamp" -a -d "pg_wal/$1" || continue
+  test ! "$stamp" -ot "$1" || continue # an old disk must stay known as one
   if test -z "$at"; then
     exec 9<pg_tblspc
     flock 9

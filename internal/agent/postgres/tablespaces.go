@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,21 @@ type stamper struct {
 	working atomic.Bool
 	at      time.Time
 	changed [2]time.Time // the control file and the list of tablespaces, as of then
+
+	instance string
+	places   places // as that has had them
+}
+
+// places has the directory that each link has led to, by the link's path. Only a mount changes one under a server or a rebuild.
+type places map[string]os.FileInfo
+
+// moved notes a link's directory, and reports whether it has had another.
+func (p places) moved(link string) bool {
+	now, err := os.Stat(link)
+	if err == nil && p[link] == nil {
+		p[link] = now
+	}
+	return err == nil && !os.SameFile(p[link], now)
 }
 
 // tablespaces lists the directories that have this database's files, through their links.
@@ -87,17 +103,21 @@ func (s *Server) tendStamps() time.Duration {
 }
 
 func (s *Server) stamp() (err error) {
-	if s.Instance() == "" || pgnode.Exists(s.unfinishedPath()) {
+	instance := s.Instance()
+	if instance == "" || pgnode.Exists(s.unfinishedPath()) {
 		return nil
 	}
 	old, redo := s.readStamps(), s.readRedo()
+	if link := s.swappedTablespace(instance, old); link != "" { // a new stamp would destroy the only sign
+		defer s.Opts.Exited()
+		return s.disown("the database has got another disk under its server, at " + link)
+	}
 	stamps := maps.Clone(old)
 	maps.DeleteFunc(stamps, func(oid string, _ int64) bool { return !s.hasLink(oid) })
 	at := max(time.Now().Unix(), s.stampOf(s.LogDir())+1, s.tablesStamp()+1)
 	if err := s.setStamp(s.LogDir(), at); err != nil {
 		return err
 	}
-	err = s.setStamp(s.Opts.DataDir, at)
 	for _, dir := range s.tablespaces("*") {
 		failure := s.setStamp(dir, at)
 		if err = errors.Join(err, failure); failure == nil {
@@ -105,7 +125,7 @@ func (s *Server) stamp() (err error) {
 			stamps[oid], err = at, errors.Join(err, pgnode.RemoveIfExists(s.restampNote(oid)))
 		}
 	}
-	if len(stamps) > 0 {
+	if err = errors.Join(err, s.setStamp(s.Opts.DataDir, at)); len(stamps) > 0 { // last, so that it can stand in for the notes
 		if stamps[stampedRedo] = old[stampedRedo]; err == nil && redo != 0 {
 			stamps[stampedRedo] = redo
 		}
@@ -115,6 +135,39 @@ func (s *Server) stamp() (err error) {
 	}
 	text, _ := json.Marshal(stamps) // it has only numbers
 	return errors.Join(err, s.Tools.Write(s.stampsPath(), text))
+}
+
+// swappedTablespace returns the link of one whose disk is not the one that the running server began on, if any.
+func (s *Server) swappedTablespace(instance string, notes map[string]int64) string {
+	k := &s.stamper
+	if k.instance != instance {
+		k.instance, k.places = instance, places{}
+	}
+	for _, link := range s.tablespaceLinks() {
+		oid := filepath.Base(link)
+		if dirs := s.tablespaces(oid); k.places.moved(link) || len(dirs) > 0 && s.hasStampBefore(dirs[0], s.stampDue(oid, notes)) {
+			return link
+		}
+	}
+	return ""
+}
+
+func (s *Server) tablespaceLinks() []string {
+	links, _ := filepath.Glob(s.DataPath("pg_tblspc", "[0-9]*")) // fails only on a bad pattern
+	return links
+}
+
+// stampDue is the least that a tablespace's stamp can be. Where agent.dir has no note, as on a new host, the data directory tells.
+func (s *Server) stampDue(oid string, notes map[string]int64) int64 {
+	if noted, has := notes[oid]; has {
+		return max(noted, changedAt(s.restampNote(oid)).Unix())
+	}
+	return s.stampOf(s.Opts.DataDir)
+}
+
+func (s *Server) hasStampBefore(dir string, due int64) bool {
+	at := changedAt(s.stampPath(dir))
+	return !at.IsZero() && at.Unix() < due
 }
 
 // makeStamp does not bring back a tablespace that is being dropped.
@@ -132,8 +185,11 @@ func (s *Server) hasLink(oid string) bool { return isThere(s.DataPath("pg_tblspc
 func (s *Server) checkStamps(ctx context.Context) error {
 	s.stamper.busy.Lock()
 	defer s.stamper.busy.Unlock()
-	for oid, want := range s.readStamps() {
-		if dirs := s.tablespaces(oid); s.hasLink(oid) && (len(dirs) == 0 || s.isOlder(dirs[0], max(want, changedAt(s.restampNote(oid)).Unix()))) {
+	notes := s.readStamps()
+	for _, link := range s.tablespaceLinks() {
+		oid := filepath.Base(link)
+		dirs, due := s.tablespaces(oid), s.stampDue(oid, notes)
+		if due != 0 && (len(dirs) == 0 || s.hasStampBefore(dirs[0], due) || notes[oid] != 0 && s.hasLostStamp(dirs[0], due)) {
 			return s.errOldTablespace(oid)
 		}
 	}
@@ -147,14 +203,24 @@ func (s *Server) errOldTablespace(oid string) error {
 	return fmt.Errorf("%w: the disk of the tablespace %s is missing, empty or older than the rest", pgnode.ErrBadData, s.DataPath("pg_tblspc", oid))
 }
 
-// isOlder reports whether a tablespace lacks the stamp of that time. A DROP TABLESPACE that is
+// hasLostStamp reports whether a tablespace lacks one for no good reason. A DROP TABLESPACE that is
 // refused for the files in it may have removed the stamp first, and has then set the directory's own time.
-func (s *Server) isOlder(dir string, want int64) bool {
+func (s *Server) hasLostStamp(dir string, want int64) bool {
 	if pgnode.Exists(s.stampPath(dir)) {
-		return changedAt(s.stampPath(dir)).Unix() < want
+		return false
 	}
 	entries, _ := os.ReadDir(dir)
 	return len(entries) == 0 || changedAt(dir).Unix() < min(want, changedAt(s.stampsPath()).Unix()) // a stamp may be ahead of the clock
+}
+
+var errRemounted = errors.New("another disk has been mounted at a tablespace meanwhile")
+
+// checkPlaces is for the end of a rebuild, which must then start over.
+func (m *mender) checkPlaces(p progress) error {
+	if !slices.ContainsFunc(m.tablespaceLinks(), m.places.moved) {
+		return nil
+	}
+	return errors.Join(errRemounted, m.writeProgress(progress{Saved: p.Saved}))
 }
 
 // claimTablespace comes before a rebuild changes anything in dir, which is the source's name for a
@@ -164,6 +230,9 @@ func (m *mender) claimTablespace(ctx context.Context, conn *pgx.Conn, dir string
 	place, _ := filepath.EvalSymlinks(path) // only for the message
 	if entries, _ := os.ReadDir(path); !linked && len(entries) > 0 && !pgnode.Exists(m.stampPath(path)) {
 		return errors.Join(fmt.Errorf("%s has files that are not known to be this node's; empty it", place), os.Remove(filepath.Dir(path)))
+	}
+	if m.places.moved(filepath.Dir(path)) {
+		return errRemounted
 	}
 	probe := filepath.Join(dir, stampPrefix+rand.Text())
 	if err := errors.Join(m.MakeDir(path), os.Mkdir(m.DataPath(probe), 0o700)); err != nil {

@@ -12,7 +12,7 @@ import (
 
 // changeOver gives up the backends and the plans that came from the old
 // primary's history, and gets ready for the sessions that have been waiting.
-func (r *Relay) changeOver() {
+func (r *Relay) changeOver(samePrimary bool) {
 	r.sched.NewEpoch(r.view.Primary)
 	for _, b := range snapshot(r.backends) {
 		if !b.carry() {
@@ -37,7 +37,7 @@ func (r *Relay) changeOver() {
 		case flow.ForBackend, flow.ForFresh:
 			s.wake()
 		case flow.ForVerdict:
-			if !ruling.NeedsVerdict(&s.w.commit, &s.w.basis) && !s.kept.Heir().Waits() {
+			if !samePrimary && !ruling.NeedsVerdict(&s.w.commit, &s.w.basis) && !s.kept.Heir().Waits() {
 				s.decide(nil)
 			}
 		}

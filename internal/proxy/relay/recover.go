@@ -158,7 +158,7 @@ func (s *Session) interrupted(b *Backend, cause *wire.Error) {
 	if b.replica {
 		w.avoid.Note(placing.ReplicaLost)
 	}
-	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && !ruling.NeedsVerdict(&w.commit, &w.basis) {
+	if b.replica || w.commit.Phase() == replay.Proven || b.id.Epoch != r.view.Epoch && b.id.Node != r.view.Primary && !ruling.NeedsVerdict(&w.commit, &w.basis) {
 		s.decide(nil)
 		return
 	}

@@ -242,10 +242,11 @@ func (r *Relay) SetView(v control.View) {
 		r.leaveCluster(v.Cluster)
 	}
 	newEpoch := otherCluster || v.Epoch != r.view.Epoch
+	samePrimary := v.Primary == r.view.Primary
 	r.view = v
 	r.usage.NewView()
 	if newEpoch {
-		r.enterEpoch()
+		r.enterEpoch(samePrimary)
 	}
 	r.rounds.Follow(agents{r}, &r.view)
 	r.claimPIDs()
@@ -253,7 +254,7 @@ func (r *Relay) SetView(v control.View) {
 }
 
 // enterEpoch gives up everything that came from the old primary's history.
-func (r *Relay) enterEpoch() {
+func (r *Relay) enterEpoch(samePrimary bool) {
 	r.log.Info("new epoch", "epoch", r.view.Epoch, "primary", r.view.Primary)
 	r.counters.Epochs++
 	r.timeline.NewEpoch(r.now, r.frontier.Heard(), r.counters.Replays)
@@ -262,7 +263,7 @@ func (r *Relay) enterEpoch() {
 	r.catchup.NewEpoch()
 	r.feed.Drop()
 	r.catalogs.ForgetGenerations()
-	r.changeOver()
+	r.changeOver(samePrimary)
 	r.seals.NewEpoch()
 	r.replays.NewEpoch()
 }

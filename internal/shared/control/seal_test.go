@@ -175,6 +175,8 @@ func TestOnlyLapsedReservationsAreDropped(t *testing.T) {
 			_, err := services.Reserve(t.Context(), r)
 			testkit.Must(t, err)
 		}
+		_, err := services.Reservations(t.Context())
+		testkit.Must(t, err)
 		testkit.Must(t, services.KeepReservations(t.Context(), []control.Reservation{kept}))
 		if left, err := services.Reservations(t.Context()); err != nil || len(left) != 1 || left[0] != kept {
 			t.Errorf("%+v are left (%v)", left, err)

@@ -21,7 +21,8 @@ func Meant(fatal *wire.Error, excused func() bool) *wire.Error {
 	return fatal
 }
 
-// NeedsVerdict is false if a new epoch will do in its place, since the old backend can commit nothing. It may live on: under Patroni an epoch can end while its server runs.
+// NeedsVerdict is false if a new epoch of another primary will do in its place, since the old backend can commit nothing.
+// On the same server it may live on, with locks that a second run would meet: under Patroni an epoch can end while its server runs.
 func NeedsVerdict(c *replay.Commit, b *replay.Basis) bool {
 	return c.Phase() == replay.InDoubt || !c.Covered() || b.Locks() == replay.Doubted
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/control/server"
@@ -70,8 +72,18 @@ from (select seqrelid, least(ceil(span / abs(seqincrement::numeric)),
 	lockNotAvailable = "55P03"
 )
 
+// lifeQuery tells each run of a server from the next, also after a crash that its postmaster has survived.
+const lifeQuery = `select backend_start from pg_stat_activity where backend_type = 'checkpointer'`
+
+var errAnotherLife = errors.New("the server has started again since its reservations were read")
+
 // Reservations implements server.Reserver.
 func (s *Services) Reservations(ctx context.Context) ([]control.Reservation, error) {
+	var life time.Time
+	if err := s.general.QueryRow(ctx, lifeQuery).Scan(&life); err != nil {
+		return nil, err
+	}
+	s.reservedIn.Store(&life)
 	rows, _ := s.general.Query(ctx, reservationsQuery) // the rows carry the error
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (r control.Reservation, err error) {
 		err = row.Scan(&r.Database, &r.Sequence, &r.Span, &r.Floor.File, &r.Floor.Value)
@@ -98,8 +110,17 @@ func (s *Services) Reserve(ctx context.Context, r control.Reservation) (added bo
 // KeepReservations implements server.Reserver.
 func (s *Services) KeepReservations(ctx context.Context, keep []control.Reservation) error {
 	c := columnsOf(keep)
-	_, err := s.general.Exec(ctx, keepQuery, c.databases, c.sequences, c.spans, c.files, c.floors)
-	return err
+	return s.general.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { // which ends with that run
+		var life time.Time
+		if err := conn.QueryRow(ctx, lifeQuery).Scan(&life); err != nil {
+			return err
+		}
+		if read := s.reservedIn.Load(); read == nil || !read.Equal(life) {
+			return errAnotherLife
+		}
+		_, err := conn.Exec(ctx, keepQuery, c.databases, c.sequences, c.spans, c.files, c.floors)
+		return err
+	})
 }
 
 // Seal implements server.Reserver.

@@ -57,7 +57,8 @@ type Services struct {
 	rivals     atomic.Pointer[rivalWatch] // during the replays
 	horizons   xidHorizons
 	terminates terminates
-	stop       context.CancelFunc // ends their following
+	reservedIn atomic.Pointer[time.Time] // see lifeQuery
+	stop       context.CancelFunc        // ends their following
 	ddlSecret  string
 	watchers   watchers
 }

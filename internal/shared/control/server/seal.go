@@ -18,7 +18,8 @@ type Reserver interface {
 	Reservations(ctx context.Context) ([]control.Reservation, error)
 	// Reserve adds one, unless its sequence is gone, has not reached the floor or cannot spare the values.
 	Reserve(ctx context.Context, r control.Reservation) (bool, error)
-	// KeepReservations adds those that are missing and drops all the others, in one transaction.
+	// KeepReservations adds those that are missing and drops all the others, in one transaction. It fails if the server has
+	// started again since Reservations: a crash loses draws that relied on them, and only the next epoch's seal makes up for those.
 	KeepReservations(ctx context.Context, keep []control.Reservation) error
 	// Seal brings each sequence as far as its floors, and moves it on by its widest Span, or to its end.
 	// It passes over one that is gone, and returns ErrNoDatabase if their database is gone, or ErrSealRefused.
