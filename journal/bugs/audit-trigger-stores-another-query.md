@@ -1,7 +1,7 @@
 # `current_query()` gives the proxy's text
 
-Status: partly fixed
-Cases: `audit_trigger_stores_a_stand_in`; fixed: `audited_insert_loses_currval`, `audit_trigger_stores_another_query`, `query_text_is_never_cut`
+Status: fixed
+Cases: `audit_trigger_stores_a_stand_in`, `audit_trigger_stores_another_query`, `query_text_is_never_cut`
 
 **Found by** the tester of clients, a model. A trigger stores `current_query()`, and is deferred, or its statement was rewritten or is one of several in a Query. It stores other text than the client sent.
 
@@ -44,6 +44,11 @@ To refuse each `BEGIN; INSERT ...; COMMIT` on an audited table would fail it eve
 To analyse every such Query as code would cost Sequelize's temporary function a backend each time.
 
 **Wrong guess.** That nothing of the proxy's would take the snapshot ahead of `SET TRANSACTION ...; INSERT ...` in a block. That command is now also run by itself first, and the server accepts the same level again.
+
+**Last fix.** The refusal is now kept: a wrong text in an audit is stored for good, and an error is not. A message that may call the function is never rewritten or cut. It gets 0A000 if it needs a PID, a view that the proxy answers for, or a sequence's value that its backend lacks.
+A Query that asks for an earlier value now goes whole, and works if the backend has it. A single `EXECUTE` is refused only for its arguments, since the function shows its text and not the prepared one.
+The cost is that 0A000, for an audited insert with an earlier transaction's `currval` once another session has had the backend. Keeping the backend for such a session was not built: it would have to last until the session's next draw, which is a pin.
+`audited_insert_loses_currval` demanded that all these succeed. Its forms are now in `audit_trigger_stores_a_stand_in`, which also checks the text.
 
 **Left.** A trigger that is temporary or not yet committed was unknown to the analysis, and [has its own rule](../last-wrong-answers.md#code-that-no-catalog-has). A commit that would show a deferred trigger another text is refused.
 

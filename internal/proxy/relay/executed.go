@@ -8,7 +8,7 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// A Query goes whole if one of its EXECUTEs leads to current_query(). The backend is first given each statement that it names.
+// A Query goes whole if one of its EXECUTEs leads to the message's text or time. The backend is first given each statement that it names.
 
 // joinsExecuted follows the analysis of a Query that has yet to begin. If it returns false, the session is waiting or the request has failed.
 func joinsExecuted(s *Session) bool {
@@ -18,7 +18,7 @@ func joinsExecuted(s *Session) bool {
 		return true
 	}
 	var names []string
-	shows, known, listed := false, effects.KeepsPrepared(stmts), map[string]bool{}
+	shows, known, listed, clocks := false, effects.KeepsPrepared(stmts), map[string]bool{}, map[string]effects.Clocks{}
 	for i := range stmts {
 		st := &stmts[i]
 		if st.Kind != effects.Execute || listed[st.Name] {
@@ -34,12 +34,16 @@ func joinsExecuted(s *Session) bool {
 		}
 		body := s.executes(st)
 		names, shows = append(names, st.Name), shows || effects.ShowsText(body)
+		if body != nil {
+			clocks[st.Name] = body[0].Clocks
+		}
 		known = known && body != nil && !effects.AnyOf(body, effects.Opaque) && target.Parsed.Lexing == s.told.Lexing
 	}
-	if s.w.judgement.LookUp(c.Text()); !shows {
+	s.w.judgement.LookUp(c.Text())
+	if first, last := effects.OneTime(stmts, clocks); !shows && first == last {
 		return true
 	}
-	text := slices.Clone(c.Text())
+	text := effects.KeptWhole(c.Text())
 	for _, name := range names {
 		target := s.statements.Get([]byte(name))
 		text = s.class.db.Analyzer().AppendExecuted(text, target.Written(), target.Types, target.Parsed.Lexing)
@@ -52,8 +56,6 @@ func joinsExecuted(s *Session) bool {
 	switch {
 	case whole == nil:
 		return false
-	case len(whole.Statements) > 1: // it needs a stand-in
-		s.w.judgement.LookUp(c.Text())
 	case s.w.Status() != wire.Failed:
 		c.Join(whole, names)
 	case slices.Contains([]effects.Kind{effects.Commit, effects.Rollback, effects.RollbackTo}, stmts[0].Kind):

@@ -146,7 +146,7 @@ func (s *Session) bind(msg []byte) {
 		if ok {
 			bound.Plan, ok = s.planBound(st, q.Statements, msg)
 		}
-		if !ok || !s.short() && (!s.lendNeeds(q.Statements, msg) || !s.stillFirst(q.Statements)) {
+		if !ok || !s.short() && (!s.take(s.checkStandIns(q.Statements)) || !s.lendNeeds(q.Statements, msg) || !s.stillFirst(q.Statements)) {
 			return
 		}
 		if text := s.textToBind(s.guardedBind(bound.Plan.Rewritten(), q.Statements), st, q.Statements); text != nil {

@@ -14,13 +14,16 @@ import (
 	"holdfast/internal/shared/wire"
 )
 
-// A message whose code may call current_query() is sent as its client wrote it, unless it needs a stand-in to work. The analysis leaves
-// such a Query nothing at which it would have to be cut. For EXECUTE, see executed.go.
+// A message whose code may call current_query() is sent as its client wrote it, or refused. So is a Query whose statements share the
+// message's time across a place where it would be cut. The analysis leaves such a Query no such place. For EXECUTE, see executed.go.
 
 var (
-	errTextNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may call current_query() cannot be run whole"),
+	errTextNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may read its own text or time cannot be run whole"),
 		"The statement did not run. It may end a transaction that has run LISTEN or UNLISTEN, or run EXECUTE after one that has failed.", "Send one statement at a time.")
-	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() needs a plain COMMIT"),
+	errTextNeedsStandIn = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may read its own text or time cannot be run as it is written"),
+		"The statement did not run. It may call current_query() or statement_timestamp(), and needs a value that only the proxy has, such as pg_backend_pid(), pg_stat_activity, or currval from an earlier transaction.",
+		"Read that value in a statement of its own, and pass it as a parameter.")
+	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() or statement_timestamp() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
 
@@ -35,6 +38,8 @@ func lexingOf(s *Session) effects.Lexing {
 // checkText refuses statements that cannot go as they are written.
 func (w *work) checkText(stmts []effects.Statement) flow.Step {
 	switch {
+	case !effects.ShowsText(stmts) && len(stmts) > 1 && stmts[len(stmts)-1].Tied && w.values.Keeps(): // a replay runs one at a time
+		return flow.GiveUpWith(failure.NotReplayed(replay.HiddenClock))
 	case !effects.ShowsText(stmts):
 	case effects.AnyOf(stmts, effects.Unparsed) && w.delta.Any(session.Listened|session.Unlistened):
 		return flow.RefuseWith(errTextNeedsCut)
@@ -44,10 +49,15 @@ func (w *work) checkText(stmts []effects.Statement) flow.Step {
 	return flow.Step{}
 }
 
-// goesAsWritten reports whether statements that are about to run may call current_query(), and need no stand-in on their backend.
-func goesAsWritten(s *Session, stmts []effects.Statement) bool {
-	if !effects.ShowsText(stmts) {
-		return false
+// showsText reports whether statements that are about to run must go as they are written.
+func (s *Session) showsText(stmts []effects.Statement) bool {
+	return effects.ShowsText(stmts) || len(stmts) == 1 && effects.ShowsText(s.executes(&stmts[0]))
+}
+
+// checkStandIns refuses those if they need one on their backend. It follows enter, which settles the values of sequences that that has.
+func (s *Session) checkStandIns(stmts []effects.Statement) flow.Step {
+	if !s.showsText(stmts) {
+		return flow.Step{}
 	}
 	replaced := effects.Replaced & (standin.MetFor(&s.settings, &s.class.logins) | effects.ComputedNames)
 	lacked := func(oid uint32) bool {
@@ -55,12 +65,15 @@ func goesAsWritten(s *Session, stmts []effects.Statement) bool {
 			return (has == oid || oid == effects.AnyCurrval && has != session.Lastval) && !slices.Contains(s.w.delta.Advanced, has)
 		})
 	}
-	return !slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.Needs&replaced != 0 }) && !effects.AsksForEarlier(stmts, lacked)
+	if effects.Any(stmts, func(st *effects.Statement) bool { return st.Needs&replaced != 0 }) || effects.AsksForEarlier(stmts, lacked) {
+		return flow.RefuseWith(errTextNeedsStandIn)
+	}
+	return flow.Step{}
 }
 
 // rewriteToRun is rewrite for statements that are about to run.
 func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.Rewritten {
-	if goesAsWritten(s, stmts) {
+	if s.showsText(stmts) {
 		return nil
 	}
 	return s.rewrite(text, stmts)
@@ -68,7 +81,7 @@ func (s *Session) rewriteToRun(text []byte, stmts []effects.Statement) *effects.
 
 // textToBind returns what the backend must parse in place of a prepared statement, or nil. kept is a replay's text, if it has one.
 func (s *Session) textToBind(kept []byte, st *session.Statement, stmts []effects.Statement) []byte {
-	if kept == nil && st.Source != nil && !st.SQL && goesAsWritten(s, stmts) {
+	if kept == nil && st.Source != nil && !st.SQL && s.showsText(stmts) {
 		return st.Source
 	}
 	return kept

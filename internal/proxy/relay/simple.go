@@ -101,7 +101,8 @@ func (s *Session) runPiece() {
 	if lock != nil && !s.mayRunLockStep(lock) {
 		return
 	}
-	if !s.choosesIsolationAhead(&stmts[0]) || !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.Query(), stmts, nil) || !s.supply(stmts) || !supplyExecuted(s) {
+	if !s.choosesIsolationAhead(&stmts[0]) || !s.keepsStartup(stmts, nil) || !s.readyToIntrospect(stmts) || !s.enter(c.Query(), stmts, nil) ||
+		!s.take(s.checkStandIns(stmts)) || !s.supply(stmts) || !supplyExecuted(s) {
 		return
 	}
 	plan, ok := s.planPiece(stmts)

@@ -9,7 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// A text that may call current_query() goes as it is written, unless it would then fail or give another result. This file tells when.
+// A text that may call current_query() goes as it is written, or not at all. This file tells which values of sequences its backend must then have.
 
 // AnyCurrval stands in Statement.Currvals for a sequence that the text does not settle.
 const AnyCurrval = math.MaxUint32
@@ -74,10 +74,4 @@ func AsksForEarlier(statements []Statement, wanted func(oid uint32) bool) bool {
 		}
 	}
 	return false
-}
-
-// GoesWhole reports whether the statements of a Query may call current_query(), and can do without stand-ins on any backend.
-func GoesWhole(statements []Statement) bool {
-	return ShowsText(statements) && !slices.ContainsFunc(statements, func(st Statement) bool { return st.Needs&Replaced != 0 }) &&
-		!AsksForEarlier(statements, func(uint32) bool { return true })
 }

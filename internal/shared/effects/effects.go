@@ -144,39 +144,41 @@ type Statement struct {
 	Flags         Flags
 	Traits        Traits
 	Name          string
-	Chain         bool       // AND CHAIN
-	Assigns       bool       // SET, not LOCAL, of Sets[0] to constants
-	Conforms      bool       // SET of standard_conforming_strings to on, as at the head of a dump
-	Shows         bool       // SHOW, which looks its setting up when it is parsed
-	IsNotify      bool       // NOTIFY, which takes neither a snapshot nor a lock
-	IsCheckpoint  bool       // CHECKPOINT, which takes no snapshot either
-	IsFetch       bool       // FETCH or MOVE
-	IsLock        bool       // LOCK TABLE, which takes no snapshot
-	IsSet         bool       // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
-	RunsCode      bool       // it may run a function that is not built in, which could do more than is known of it
-	Needs         Needs      // of its own text
-	Hidden        Needs      // of what Rewrite cannot reach, such as views and functions
-	Lists         bool       // it may list the settings, as pg_settings and SHOW ALL do
-	SetsFirst     bool       // it changes Sets[0] before anything else, once it is being executed
-	SetsSure      bool       // if it succeeds, it has changed all of Sets
-	SetsAny       bool       // it may change, and so make, a setting whose name is computed, if only locally
-	IsCursor      bool       // DECLARE, whose query runs when it is fetched
-	Fetches       bool       // it may run the query of a cursor further
-	Unseen        bool       // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
-	Splices       bool       // that SQL may have free text in it, and so act outside the transaction
-	SplicesGiven  bool       // all of that text is among its own constants and parameters
-	Timeless      uint64     // a bit for each of its first parameters that is surely not read as a time
-	Undoes        bool       // its code may change a setting and take that back, by an exception handler or a SET clause
-	MayCommit     bool       // CALL or DO, which can commit before it fails
-	Compiles      bool       // a variable in its code has a type that the search path chooses, once for the life of the backend
-	Validates     bool       // it may create a function, which the backend compiles to check it, and keeps
-	Inert         bool       // DDL that adds nothing for an insert to set off
-	Into          string     // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
-	Secured       bool       // a policy applies to it, so the server plans it again for each role
-	Opens         bool       // it may leave a cursor
-	Namesakes     bool       // some of its Sequences share a name, so it most likely means only one of those
-	Overloads     bool       // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
-	ShowsText     bool       // it may call current_query()
+	Chain         bool   // AND CHAIN
+	Assigns       bool   // SET, not LOCAL, of Sets[0] to constants
+	Conforms      bool   // SET of standard_conforming_strings to on, as at the head of a dump
+	Shows         bool   // SHOW, which looks its setting up when it is parsed
+	IsNotify      bool   // NOTIFY, which takes neither a snapshot nor a lock
+	IsCheckpoint  bool   // CHECKPOINT, which takes no snapshot either
+	IsFetch       bool   // FETCH or MOVE
+	IsLock        bool   // LOCK TABLE, which takes no snapshot
+	IsSet         bool   // any form of SET or RESET, even SET CONSTRAINTS, which takes none either
+	RunsCode      bool   // it may run a function that is not built in, which could do more than is known of it
+	Needs         Needs  // of its own text
+	Hidden        Needs  // of what Rewrite cannot reach, such as views and functions
+	Lists         bool   // it may list the settings, as pg_settings and SHOW ALL do
+	SetsFirst     bool   // it changes Sets[0] before anything else, once it is being executed
+	SetsSure      bool   // if it succeeds, it has changed all of Sets
+	SetsAny       bool   // it may change, and so make, a setting whose name is computed, if only locally
+	IsCursor      bool   // DECLARE, whose query runs when it is fetched
+	Fetches       bool   // it may run the query of a cursor further
+	Unseen        bool   // it may run dynamic SQL, or use what the catalog lacks, and so do whatever Analyzer.WithinReach says
+	Splices       bool   // that SQL may have free text in it, and so act outside the transaction
+	SplicesGiven  bool   // all of that text is among its own constants and parameters
+	Timeless      uint64 // a bit for each of its first parameters that is surely not read as a time
+	Undoes        bool   // its code may change a setting and take that back, by an exception handler or a SET clause
+	MayCommit     bool   // CALL or DO, which can commit before it fails
+	Compiles      bool   // a variable in its code has a type that the search path chooses, once for the life of the backend
+	Validates     bool   // it may create a function, which the backend compiles to check it, and keeps
+	Inert         bool   // DDL that adds nothing for an insert to set off
+	Into          string // the table of an insert that depends on its own rows, provided that the catalog or inert DDL tells all about that table
+	Secured       bool   // a policy applies to it, so the server plans it again for each role
+	Opens         bool   // it may leave a cursor
+	Namesakes     bool   // some of its Sequences share a name, so it most likely means only one of those
+	Overloads     bool   // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
+	ShowsText     bool   // it may call current_query(), or is a whole Query that may not be cut
+	Tied          bool   // it must come in one message with the statement before it
+	Clocks        Clocks
 	ReadsRows     bool       // it may read rows that it does not lock
 	Keepable      bool       // it calls nextval, or inserts into a table with a default whose value a replay can keep
 	Restarts      bool       // it may run TRUNCATE ... RESTART IDENTITY

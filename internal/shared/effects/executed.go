@@ -6,8 +6,13 @@ import (
 	"holdfast/internal/shared/sqltext"
 )
 
-// A Query is cut at each EXECUTE, unless a prepared statement that it runs may call current_query(). It is then analysed
-// together with the texts of those statements, with ExecutedCaller, and comes out as one statement if it can go whole.
+// A Query is cut at each EXECUTE, unless a prepared statement that it runs may see the message's text or time. It is then analysed
+// together with the texts of those statements, with ExecutedCaller, and comes out as one statement.
+
+// KeptWhole returns a copy of such a Query that comes out so, whatever is added to it.
+func KeptWhole(query []byte) []byte {
+	return slices.Concat(query, []byte("\n;select pg_catalog.current_query()"))
+}
 
 // KeepsPrepared reports whether the statements neither make nor drop a prepared statement.
 func KeepsPrepared(statements []Statement) bool {

@@ -121,6 +121,7 @@ func (l *loader) useFunction(node nodeID, oid uint32) {
 			l.fresh[node] = true
 		}
 		l.link(node, builtinNode(f.name))
+		l.link(node, clockNode(f.name))
 	}
 	if l.functions[oid].volatile && node.kind() == ofFunction {
 		l.node(node).Traits |= callsVolatile

@@ -63,6 +63,7 @@ func typeNode(oid uint32) nodeID {
 func (w *walker) useBuiltin(name string) {
 	if _, builtin := w.catalog.builtins[strings.TrimPrefix(name, "_")]; builtin || w.catalog.Builtins == "" {
 		w.use(builtinNode(name))
+		w.use(clockNode(name))
 	}
 }
 

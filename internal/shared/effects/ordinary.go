@@ -22,7 +22,7 @@ func (q *Query) Ordinary() bool {
 func isOrdinary(st Statement) bool {
 	st.Flags, st.Traits = st.Flags&^OrdinaryFlags, st.Traits&^(ReadsView|ReturnsNoRows)
 	st.Timeless, st.ReadsRows, st.Tables, st.Detachable, st.Into = 0, false, nil, false, ""
-	st.Keepable, st.MakesUUID, st.Sequences = false, false, nil
+	st.Keepable, st.MakesUUID, st.Sequences, st.Clocks = false, false, nil, 0
 	st.Dependency, st.Fresh, st.RestsOn, st.IfCut, st.Guards, st.WritesTo = 0, 0, nil, nil, nil, nil
 	return st.Kind == Plain && reflect.ValueOf(&st).Elem().IsZero()
 }

@@ -28,10 +28,10 @@ func (w *walker) noteAttachedCode(tree *pg.Node) {
 			if like, is := node.(*pg.TableLikeClause); is {
 				return w.columnsMayRunCode(like.Relation)
 			}
-			return w.mayAddCode(node)
+			return w.mayAttach(node)
 		})
 	case *pg.Node_AlterTableStmt, *pg.Node_IndexStmt:
-		attaches = contains([]*pg.Node{tree}, w.mayAddCode)
+		attaches = contains([]*pg.Node{tree}, w.mayAttach)
 	}
 	if attaches {
 		w.Traits |= AttachesCode
@@ -39,6 +39,13 @@ func (w *walker) noteAttachedCode(tree *pg.Node) {
 	if tree.GetCreateTrigStmt().GetDeferrable() {
 		w.Traits |= AttachesDeferred
 	}
+}
+
+// mayAttach takes a part of a table's definition.
+func (w *walker) mayAttach(node any) bool {
+	call, _ := node.(*pg.FuncCall)
+	_, name := w.qualified(call.GetFuncname())
+	return clockNode(name) != 0 || w.mayAddCode(node)
 }
 
 // columnsMayRunCode reports whether a table's defaults, checks, indexes or types may call a user's function or change a setting. Its triggers count too.

@@ -45,19 +45,20 @@ func (st *Statement) WritesElsewhere() bool {
 
 // These nodes are in no unit. Reaching one says something of a statement.
 var (
-	readsCatalogs     = databaseUnit.at(5)
-	readsAnyTable     = databaseUnit.at(6)
-	looksUpNames      = databaseUnit.at(7)
-	readsWallClock    = databaseUnit.at(8)
-	comparesTimes     = databaseUnit.at(9)
-	restartsSequences = databaseUnit.at(10)
-	ranksFresh        = databaseUnit.at(11)
-	disguisesFresh    = databaseUnit.at(12)
-	readsStatistics   = databaseUnit.at(13)
-	hidesText         = databaseUnit.at(14)
-	readsQueryText    = databaseUnit.at(15)
-	cascadesWithin    = databaseUnit.at(16)
-	makesUUID7        = databaseUnit.at(17)
+	readsCatalogs      = databaseUnit.at(5)
+	readsAnyTable      = databaseUnit.at(6)
+	looksUpNames       = databaseUnit.at(7)
+	readsWallClock     = databaseUnit.at(8)
+	comparesTimes      = databaseUnit.at(9)
+	restartsSequences  = databaseUnit.at(10)
+	ranksFresh         = databaseUnit.at(11)
+	disguisesFresh     = databaseUnit.at(12)
+	readsStatistics    = databaseUnit.at(13)
+	hidesText          = databaseUnit.at(14)
+	readsQueryText     = databaseUnit.at(15)
+	cascadesWithin     = databaseUnit.at(16)
+	readsStatementTime = databaseUnit.at(30)
+	makesUUID7         = databaseUnit.at(17)
 )
 
 // policyOf returns the node for the policies that apply to an action.
@@ -67,12 +68,12 @@ const firstPolicySlot action = 0xff00
 
 // reached is what an analysis has met in the graph, beside facts.
 type reached struct {
-	catalogs, anyTable, lookups, view bool
-	wallClock, restarts               bool
-	statistics, hidesText, queryText  bool
-	fresh                             FreshUse
-	written                           []TableChanges
-	ranked                            []nodeID
+	catalogs, anyTable, lookups, view  bool
+	wallClock, statementTime, restarts bool
+	statistics, hidesText, queryText   bool
+	fresh                              FreshUse
+	written                            []TableChanges
+	ranked                             []nodeID
 }
 
 var actionChanges = map[action]RowChanges{actInsert: NewKey, actUpdate: OtherChange, actDelete: FreedKey, actTruncate: AnyChange}
@@ -88,6 +89,8 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.lookups = true
 	case readsWallClock:
 		r.wallClock = true
+	case readsStatementTime:
+		r.statementTime = true
 	case restartsSequences:
 		r.restarts = true
 	case readsStatistics:

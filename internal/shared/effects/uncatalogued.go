@@ -8,6 +8,7 @@ import (
 )
 
 // No catalog has an object that is temporary or not yet committed. If one may call current_query(), so may each statement that could meet it.
+// The same goes for statement_timestamp().
 
 // Callers is the code that may call current_query() where the catalog does not show it.
 type Callers uint8
@@ -19,6 +20,8 @@ const (
 	DeferredCaller
 	// ExecutedCaller is a prepared statement. The text ends with all those that it executes, so EXECUTE adds nothing.
 	ExecutedCaller
+	// TimedCaller is an object that may call statement_timestamp().
+	TimedCaller
 )
 
 // Into adds them to how a text is analysed.
@@ -33,13 +36,14 @@ func (a *Analyzer) CallersIn(st *Statement, text []byte) Callers {
 }
 
 func (a *analysis) callersIn(st *Statement, text []byte) Callers {
-	switch {
-	case st.Traits&AttachesCode == 0 && !st.Validates, !a.namesQueryText(text):
+	if st.Traits&AttachesCode == 0 && !st.Validates {
 		return 0
-	case st.Traits&AttachesDeferred != 0:
-		return AttachedCaller | DeferredCaller
 	}
-	return AttachedCaller
+	callers := a.callersNamed(text)
+	if callers != 0 && st.Traits&AttachesDeferred != 0 {
+		callers |= AttachedCaller | DeferredCaller
+	}
+	return callers
 }
 
 // callersAhead is callersIn for the statements that follow in the same text. own scans the statement, and rest those.
@@ -59,29 +63,35 @@ func (a *analysis) callersAhead(st *Statement, own, rest sqltext.Scanner, reads 
 	return a.callersIn(st, text)
 }
 
-// namesQueryText reports whether a text spells current_query, or a function that may call it.
-func (a *analysis) namesQueryText(text []byte) bool {
+// callersNamed tells which of the two a text spells, itself or by a function that may call it.
+func (a *analysis) callersNamed(text []byte) (callers Callers) {
 	w := walker{analysis: a}
 	for _, match := range wordOrCall.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
-		if match[1] == "current_query" {
-			return true
-		}
-		if match[2] != "" {
+		w.use(builtinNode(match[1]))
+		if w.use(clockNode(match[1])); match[2] != "" {
 			w.useAll(w.find(match[1]).functions)
 		}
 	}
 	w.reached = reached{}
-	w.follow(w.Uses, func(*node, *facts) {})
-	return w.reached.queryText
+	if w.follow(w.Uses, func(*node, *facts) {}); w.reached.queryText {
+		callers |= AttachedCaller
+	}
+	if w.reached.statementTime {
+		callers |= TimedCaller
+	}
+	return callers
 }
 
 // meet has a statement count as calling it, if it could meet one of those.
 func (st *Statement) meet(callers Callers) {
 	isDDL := st.Flags&Defines == Defines && !st.RunsCode
-	if callers&AttachedCaller == 0 || isDDL || !slices.Contains([]Kind{Plain, Prepare, Execute}, st.Kind) || st.Flags&Writes == 0 && !st.Unseen && !st.RunsCode {
+	if callers&(AttachedCaller|TimedCaller) == 0 || isDDL || !slices.Contains([]Kind{Plain, Prepare, Execute}, st.Kind) || st.Flags&Writes == 0 && !st.Unseen && !st.RunsCode {
 		return
 	}
-	if st.ShowsText = true; callers&DeferredCaller != 0 && st.Flags&Writes != 0 {
+	if callers&TimedCaller != 0 {
+		st.Clocks |= StatementClock | WallClock
+	}
+	if st.ShowsText = st.ShowsText || callers&AttachedCaller != 0; callers&DeferredCaller != 0 && st.Flags&Writes != 0 {
 		st.Flags, st.Traits = st.Flags|Deferred|commits, st.Traits|DefersQueryText
 	}
 }

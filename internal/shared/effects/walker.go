@@ -297,6 +297,7 @@ func (w *walker) finish() Statement {
 	if w.reached.statistics && w.keepsAnything() && w.storesStatistics() {
 		w.Flags, own.flags = w.Flags|byChance, own.flags|byChance
 	}
+	w.settleClocks(&s)
 	w.settleQueryText(&s)
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)

@@ -32,7 +32,7 @@ type Triggers struct {
 
 	attached settingsReach   // of its session's statements, by objects that are temporary or not committed
 	reads    []string        // the settings that the text of those objects reads
-	callers  effects.Callers // those of them that may call current_query()
+	callers  effects.Callers // those of them that may call current_query() or statement_timestamp()
 }
 
 func (t *Triggers) fire(s *reuse.User) {
@@ -122,7 +122,7 @@ func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 		text := c.Source.Running()
 		text = text[:min(len(text), longestSpelt)]
 		if last := k.searched; last == nil || last.by != c.Analyzer || last.text != string(text) {
-			k.searched = &search{string(text), c.Analyzer, c.Analyzer.CallersIn(st, text) & effects.AttachedCaller}
+			k.searched = &search{string(text), c.Analyzer, c.Analyzer.CallersIn(st, text) &^ effects.DeferredCaller}
 			k.spelt.Add(k.searched.text)
 		}
 		c.Triggers.noteCallers(k.searched.callers, st)
@@ -135,11 +135,11 @@ func (c *Scope) noteUncataloguedCode(st *effects.Statement) {
 // noteCallers follows DDL. A trigger may call a function that is no more committed than itself.
 func (t *Triggers) noteCallers(found effects.Callers, st *effects.Statement) {
 	if t.callers |= found; t.callers != 0 && st.Traits&effects.AttachesDeferred != 0 {
-		t.callers |= effects.DeferredCaller
+		t.callers |= effects.AttachedCaller | effects.DeferredCaller
 	}
 }
 
-// Callers returns those of the objects that may call current_query().
+// Callers returns those of the objects that may call current_query() or statement_timestamp().
 func (t *Triggers) Callers() effects.Callers { return t.callers }
 
 // mayBeChangedToo reports whether such code may also have changed a setting that the transaction has. No value shows that, if it is for another span.

@@ -10,17 +10,22 @@ import (
 )
 
 // NextPiece returns the statements that the backend gets next, and the index at which they end. apart says
-// whether a piece must end ahead of the rest.
+// whether a piece should end ahead of the rest. Statements that are tied stay together.
 func (c *Script) NextPiece(apart func(piece, rest []effects.Statement) bool) (stmts []effects.Statement, end int) {
 	all, end := c.query.Statements, c.next+1
 	if c.sets != nil {
 		return c.sets.Remote, len(all)
 	}
-	if c.next == 0 && effects.GoesWhole(all) {
-		end = len(all)
-	}
-	for end < len(all) && !apart(all[c.next:end], all[end:]) {
-		end++
+	free := c.next // where the latest statement begins that is not tied to the one before it
+	for ; end < len(all); end++ {
+		switch cut := apart(all[c.next:end], all[end:]); {
+		case !all[end].Tied && cut:
+			return all[c.next:end], end
+		case !all[end].Tied:
+			free = end
+		case cut && free > c.next:
+			return all[c.next:free], free
+		}
 	}
 	return all[c.next:end], end
 }

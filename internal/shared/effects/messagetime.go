@@ -1,0 +1,71 @@
+package effects
+
+// A server reads the clock once for each message. That is statement_timestamp() in all of a Query's statements, and now() in each
+// transaction that begins within it. So a Query may not be cut between a statement that sees that time and an earlier one that sees any.
+
+// Clocks is a set of those that a statement may read.
+type Clocks uint8
+
+const (
+	// StatementClock is statement_timestamp().
+	StatementClock Clocks = 1 << iota
+	// WallClock is that, or clock_timestamp().
+	WallClock
+	// TransactionClock is now() and its like.
+	TransactionClock
+)
+
+// clockNode is builtinNode's companion, for the one function that it does not tell from its like.
+func clockNode(function string) nodeID {
+	if function == "statement_timestamp" {
+		return readsStatementTime
+	}
+	return 0
+}
+
+// settleClocks follows gather. DDL and unknown code have TransactionTime whatever they read, and so do the server's own views.
+func (w *walker) settleClocks(s *Statement) {
+	if w.reached.statementTime {
+		s.Clocks |= StatementClock | WallClock
+	}
+	if w.reached.wallClock {
+		s.Clocks |= WallClock
+	}
+	if w.Flags&(TransactionTime|Opaque) == TransactionTime && w.Flags&Defines != Defines && s.Needs&^ConstantNeeds == 0 && !s.Shows {
+		s.Clocks |= TransactionClock
+	}
+}
+
+// OneTime returns the first and the last of the statements that must come in one message. They are the same if there are none.
+// prepared has the clocks of the prepared statements that they execute, and gets those that they prepare.
+func OneTime(statements []Statement, prepared map[string]Clocks) (first, last int) {
+	const none = -1
+	wall, anyClock, ended := none, none, none // the first to read the one and any, and the latter if its transaction is over
+	first = len(statements)
+	for i := range statements {
+		st := &statements[i]
+		clocks := st.Clocks
+		switch st.Kind {
+		case Prepare:
+			prepared[st.Name] = clocks
+			continue
+		case Execute:
+			clocks |= prepared[st.Name]
+		case Commit, Rollback, PrepareTransaction:
+			ended = anyClock
+		}
+		if clocks&StatementClock != 0 && wall != none {
+			first, last = min(first, wall), i
+		}
+		if clocks&(StatementClock|TransactionClock) != 0 && ended != none {
+			first, last = min(first, ended), i
+		}
+		if clocks&WallClock != 0 && wall == none {
+			wall = i
+		}
+		if clocks != 0 && anyClock == none {
+			anyClock = i
+		}
+	}
+	return min(first, last), last
+}

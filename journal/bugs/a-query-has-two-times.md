@@ -1,0 +1,19 @@
+# One Query had two values of `statement_timestamp()`
+
+Status: fixed
+Cases: `query_has_two_statement_times`
+
+**Found by** a tester, a model, with a checker of clients' records and no fault. Two rows of one Query had different stamps if a `SAVEPOINT`, `LOCK`, `COMMIT` or `EXECUTE` stood between them, and a `DELETE ... WHERE at < statement_timestamp()` removed the row that its Query had just stamped.
+
+**Cause.** The proxy cuts a Query wherever it must step in, and a server reads the clock once for each message. Only `current_query()` had a rule against that.
+By reading, the same time is also `now()` in each transaction that begins within the Query, and what a deferred trigger sees. Both were then shown.
+
+**Fix.** The analysis notes which clocks a statement may read, through defaults, triggers, prepared statements and uncommitted tables too. `effects.OneTime` finds the stretch from the first statement that reads a clock to the last that sees the message's time.
+If the proxy need not step in there, its statements are tied, and go in one piece. So `BEGIN; INSERT ...; INSERT ...; COMMIT` keeps its marker and its replay.
+Otherwise the Query goes whole, as [one that may call `current_query()`](audit-trigger-stores-another-query.md) does, or gets 0A000 if it needs a stand-in. A replay that would have to cut a tied stretch gets 40001.
+
+**Cost.** Such a whole Query with transaction control or `LOCK` gets 08007 at a failover. That now includes two transactions in one Query that both use `now()`. Agents of an older release do not mark stored code.
+
+**Wrong guess.** That a refusal could come as late as the other checks of a statement's needs. A refusal waits for the replies to all that has been sent and then runs its step again, and that step gave the backend an `EXECUTE`'s statements each time. The session never ended.
+
+**Left.** `now()` in a Query's first transaction is the time of the proxy's own `BEGIN`, a moment before `statement_timestamp()`, where a server gives both the same value. Only sending every such write with no marker would mend that. Free text that calls the function is not seen.
