@@ -101,7 +101,7 @@ That last is the option that we had turned down above because it misses defaults
 Code that runs under another path is refused: beneath `SET search_path`, at the commit, in a cursor, or at a Bind, where SQL functions are inlined and stable ones prune partitions. We did not lend the time at the Bind too, since a new path has a prepared statement's constants read again.
 
 - The schema is named like another session's temporary one. Dumps, `psql` and the catalog of every release of ours skip those. Under any other name, an older agent would take every `now()` for a call of a user's function.
-- A role without `CREATE` could not shadow `now()` before, and must not be able to backdate an audit row now. So the time comes with a hash of it, the backend's PID and the event trigger's secret. Code that runs during the statement can read that, which serves only for that time on that backend.
+- A role without `CREATE` could not shadow `now()` before, and must not be able to backdate an audit row now. So the time comes with a hash of it, the event trigger's secret, the backend's PID and the replay's own `now()`. [Our first version could be forged in three ways](bugs/lent-clock-is-forged.md).
 - The statement that lends the time fails if the schema or the secret is missing, so a replay never goes on with the wrong clock.
 - Hasura's trigger returns a copy of `NEW`, so that every update counted as choosing its rows by chance. Such a body is now read as if it used `NEW`.
 

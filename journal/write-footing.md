@@ -55,8 +55,7 @@ Some of those would have been right: a policy only chooses rows, and a counter's
 ## What it does not cover
 
 - Defaults that the client never saw, such as a serial id or `now()`, still differ in a replay.
-- A later choice of rows by such a value is [not seen in every form](bugs/fresh-value-chooses-rows.md).
-- Rows that no commit has changed are taken to come in the same order, as for `string_agg` without `ORDER BY`.
+- A later choice of rows by such a value, or by the order of a scan, is [refused outside a short list](bugs/fresh-value-chooses-in-a-subquery.md), which says what that leaves.
 
 ## Why sysbench loses three in ten
 

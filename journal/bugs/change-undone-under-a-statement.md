@@ -59,4 +59,4 @@ It needs a definition that stands only between two readings, in a database witho
 A function's must also set the seed, or make a custom setting that nothing has named.
 By reading, a view, default or trigger that is put back in that time leaves its unit as it was, so no attempt would notice it.
 
-Also by reading: a worker that inherits a commit from a dead one judges it by the newest catalog alone, and a table that only a replaced body uses is not followed as its functions are.
+A worker that inherits a commit from a dead one has only the newest catalog, so [it acquits none that has met two changes](inherited-commit-meets-two-changes.md). By reading, a table that only a replaced body uses is not followed as its functions are.

@@ -9,6 +9,6 @@ Cases: none
 
 **Fix.** It is passed over only if the scanned log has nothing else of it, and its commit has no subtransactions and changes no catalog. A commit through a proxy also has its marker there.
 
-**Not covered.** A transaction with no marker, as on a direct connection, that wrote all its rows before the scanned part of the log and then emits that very message. It cannot have used the replay's locks, but a write that reads other rows may see it.
+**Not covered.** A transaction with no marker, as on a direct connection, that wrote all its rows before the scanned part of the log and then emits that very message. It cannot have used the replay's locks, but a write that reads other rows may see it. That was [fixed later](replay-meets-another-object.md).
 
 **Test.** `TestASessionsTidyingUpIsNoUseOfALock` in `internal/control`.

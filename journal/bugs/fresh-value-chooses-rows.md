@@ -19,4 +19,4 @@ A view, a policy or a `BEGIN ATOMIC` body is taken to rank a new id if it does m
 
 **Test.** `TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged`, `TestReplayKeepsGeneratedValues` and `TestWhichTablesAWriteRestsOn`.
 
-**Left.** If a constraint is made again under its name, now over a column that takes the time, an upsert that a proxy has already analysed may go by the old columns.
+**Left.** [More forms](fresh-value-chooses-in-a-subquery.md), and [a constraint that is made again](replay-meets-another-object.md), were found later.

@@ -25,7 +25,7 @@ It was the same for an operator class, a statistics object, a foreign server, a 
 **Cost.** On a busy cluster, a block with such DDL gets 40001 at a failover, as one with `IF EXISTS` does.
 
 **Not covered.** A direct change on the new primary while a replay runs. `ALTER TABLE ... RENAME COLUMN` when an index has taken the table's name and has that column.
-A constraint that `SET CONSTRAINTS` or `ON CONFLICT ON CONSTRAINT` names. None of these was staged.
+A constraint that `SET CONSTRAINTS` or `ON CONFLICT ON CONSTRAINT` names. None of these was staged. `RENAME COLUMN` was [later staged and fixed](replay-meets-another-object.md), and the constraints got 40001.
 
 **Test.** `TestAWriteIsNotReplayedAcrossAChangeOfTheSchema` in `test/commit`; `TestDependencies` and `TestWhatCountsAsAChangeOfTheSchema` in `internal/effects`.
 

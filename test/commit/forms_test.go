@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	addDoc    = "with x as (insert into doc (v) values ('a') returning *) "
-	addTwo    = "with x as (insert into doc (v) values ('a'), ('b') returning *) "
-	withDocs  = "with x as (select * from doc order by v) "
-	uuid7s    = "create table keyed (id uuid primary key default uuidv7(), v text, at timestamptz default now());"
-	apiInsert = `WITH pgrst_source AS (INSERT INTO "doc"("v") SELECT "pgrst_body"."v" FROM (SELECT $1::json AS json_data) pgrst_payload,
+	addDoc     = "with x as (insert into doc (v) values ('a') returning *) "
+	addTwo     = "with x as (insert into doc (v) values ('a'), ('b') returning *) "
+	withDocs   = "with x as (select * from doc order by v) "
+	uuid7s     = "create table keyed (id uuid primary key default uuidv7(), v text, at timestamptz default now());"
+	accounts   = "create table account (name text primary key, secret uuid default gen_random_uuid()); insert into account values ('Bob'), ('007'), ('1e3')"
+	ownSecrets = "select count(distinct secret) = 4 from account"
+	apiInsert  = `WITH pgrst_source AS (INSERT INTO "doc"("v") SELECT "pgrst_body"."v" FROM (SELECT $1::json AS json_data) pgrst_payload,
 		LATERAL (SELECT CASE WHEN json_typeof(pgrst_payload.json_data) = 'array' THEN pgrst_payload.json_data ELSE json_build_array(pgrst_payload.json_data) END AS val) pgrst_uniform_json,
 		LATERAL (SELECT * FROM json_to_recordset(pgrst_uniform_json.val) AS _("v" text, "at" timestamptz)) pgrst_body RETURNING "doc".*) `
 	apiReply = `SELECT '' AS total_result_set, pg_catalog.count(_postgrest_t) AS page_total, array[]::text[] AS header, coalesce(json_agg(_postgrest_t), '[]')::character varying AS body,
@@ -143,6 +145,14 @@ var lookalikes = []generating{
 	{name: "a merged column", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select id from x right join (select 1000 id) y using (id)"}},
 	{name: "a text that can be cut in two ways", refused: replay.RepliesDiffer, before: []string{"Query " + addDoc + "select id::text || left('5', 2 - length(id::text)) from x"}},
 	{name: "a text that is cut short", admin: "alter sequence doc_id_seq restart 1234567", holds: "select id > 1234567 from doc", before: []string{"Query " + addDoc + "select lpad(id::text, 2, '0') from x"}},
+	{name: "a key in lower case", admin: accounts, holds: ownSecrets,
+		before: []string{insertOne, "Query insert into account values ('bob')", "Query select lower(name), secret from account where name = 'Bob'"}},
+	{name: "a key as a number", admin: accounts, holds: ownSecrets,
+		before: []string{insertOne, "Query insert into account values ('7')", "Query select name::int, secret from account where name = '007'"}},
+	{name: "a number as a key", admin: accounts, holds: ownSecrets,
+		before: []string{insertOne, "Query insert into account values (1e3)", "Query select * from account where name = '1e3'"}},
+	{name: "a key that is stripped", holds: "select id <> 1000 from doc",
+		before: []string{insertOne, "Query " + addDoc + "select json_strip_nulls(json_build_object('id', 1000, 'id', case when false then id end)) from x"}},
 	{name: "a user's function", holds: "select id <> 1000 from doc", before: []string{"Query " + addDoc + "select array_to_json(id) from x"},
 		admin: "create function array_to_json(int8) returns json language sql as $$ select '1000'::json $$"},
 	{name: "some of an update's rows", admin: "insert into doc (v) values ('a'), ('b')", refused: replay.ShowsGenerated,

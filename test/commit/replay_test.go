@@ -107,6 +107,8 @@ var replays = []interrupted{
 		before: []string{"Query begin; declare c cursor for select id from jobs where id >= 10 order by id; fetch c"}},
 	{name: "a-portal-would-give-later-rows", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (51, 'done')",
 		before: []string{"Query begin", "Parse s select id from jobs where id >= 10 order by id | Bind p s | Execute p 1 | Sync"}},
+	{name: "a-portal-that-has-not-run", want: notReplayed, forbidden: true, meanwhile: "insert into jobs values (53, 'done')",
+		before: []string{"Query begin", "Parse s select id from jobs where id >= 10 order by id | Bind p s | Sync"}},
 	{name: "a-portal-that-is-over", want: replayed, meanwhile: "insert into jobs values (52, 'done')",
 		before: []string{"Query begin", "Parse s select id from jobs where id = 10 | Bind p s | Execute p 1 | Sync", "Execute p 1 | Bind - s | Execute - 1 | Sync"}},
 	{name: "error-now-succeeds", defines: true, want: notReplayed, before: []string{"Query begin; savepoint s; select * from soon", "Query rollback to s"},

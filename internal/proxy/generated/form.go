@@ -33,6 +33,7 @@ type trail struct {
 	steps  []undo // in the order in which the server has taken them
 	alone  bool   // the value has nothing else in it
 	padded bool   // but zeros, so that it may be of any length
+	lossy  bool   // a step that leaves an id legible may have changed a text
 	loose  bool   // rows may have been left out, repeated or reordered
 }
 
@@ -86,7 +87,7 @@ const mostTrails = 4096
 // through returns the trails after one more step. alone says that this adds nothing to a value.
 func (f form) through(step undo, alone bool) (trails []trail) {
 	for _, t := range f.trails[:min(len(f.trails), mostTrails)] {
-		trails = append(trails, trail{t.origin, append(slices.Clip(t.steps), step), t.alone && alone, t.padded, t.loose || f.loose})
+		trails = append(trails, trail{t.origin, append(slices.Clip(t.steps), step), t.alone && alone, t.padded, t.lossy, t.loose || f.loose})
 	}
 	return trails
 }
@@ -95,7 +96,14 @@ func one(step func(value) value) undo { return func(v value) []value { return []
 
 // computed is for a step that makes sense only of a value that stands alone.
 func (f form) computed(step func(value) value) form {
-	return form{trails: f.whereAlone().through(one(func(v value) value { return step(v.unquoted()) }), true)}
+	return form{trails: lossy(f.whereAlone().through(one(func(v value) value { return step(v.unquoted()) }), true))}
+}
+
+func lossy(trails []trail) []trail {
+	for i := range trails {
+		trails[i].lossy = true
+	}
+	return trails
 }
 
 func (f form) whereAlone() form {
@@ -153,7 +161,7 @@ func linear(f form, factor, offset int64) form {
 
 // unchanged is for a step that leaves an id legible.
 func unchanged(f form) form {
-	return form{trails: toText(f.whereAlone()).trails, sparse: f.sparse}
+	return form{trails: lossy(toText(f.whereAlone()).trails), sparse: f.sparse}
 }
 
 // padding marks the result of a step that may add zeros.
@@ -193,11 +201,27 @@ func rowOf(fields []field) form {
 		f.trails = append(f.trails, c.through(one(func(v value) value {
 			if v.json && keyed {
 				return members(v)[c.name]
+			} else if v.json && c.named != nil {
+				return memberOf(v, fields, i)
 			}
 			return nth(attributes(v), at)
 		}), false)...)
 	}
 	return f
+}
+
+// memberOf returns that of a JSON object for a column whose name the catalog has only as a hash, if just one key can be its own.
+func memberOf(object value, fields []field, i int) value {
+	var found []value
+	for key, v := range members(object) {
+		if lastCalled(fields, key) == i {
+			found = append(found, v)
+		}
+	}
+	if len(found) != 1 {
+		return value{}
+	}
+	return found[0]
 }
 
 // lastCalled returns the field that JSON has for a key, or -1 if that cannot be told.
@@ -287,9 +311,9 @@ func joined(pieces []piece) (f form) {
 	}
 	f.pieces = pieces
 	for i := range pieces {
-		f.trails = append(f.trails, pieces[i].through(cut(i, anything, anything), false)...)
+		f.trails = append(f.trails, lossy(pieces[i].through(cut(i, anything, anything), false))...)
 		if !pieces[i].sparse {
-			f.trails = append(f.trails, pieces[i].whereAlone().through(cut(i, id, shortestID), false)...)
+			f.trails = append(f.trails, lossy(pieces[i].whereAlone().through(cut(i, id, shortestID), false))...)
 		}
 	}
 	return f
@@ -359,6 +383,15 @@ func elements(v value) (values []value) {
 type reply struct {
 	form
 	rows, bind []byte
+}
+
+// exactly leaves out the steps that are only sure for an id.
+func (r reply) exactly() reply {
+	r.fields = slices.Clone(r.fields)
+	for i := range r.fields {
+		r.fields[i].trails = slices.DeleteFunc(slices.Clone(r.fields[i].trails), func(t trail) bool { return t.lossy })
+	}
+	return r
 }
 
 // of returns the values that the client has seen of an origin. Unless loose, there is one for each row that this

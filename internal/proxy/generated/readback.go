@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/google/uuid"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"holdfast/internal/shared/effects"
@@ -122,6 +124,12 @@ func (s selection) column(place int) []value {
 	return nil
 }
 
+// exactly is for a key, which may be any text: lower(name) shows another row's.
+func (s selection) exactly() selection {
+	s.reply = s.reply.exactly()
+	return s
+}
+
 // dated text depends on the settings of its Parse, which may have been in an earlier transaction.
 var dated = regexp.MustCompile(`^\s*\d{1,4}[-/:.]\d`)
 
@@ -193,7 +201,7 @@ func (in *insertion) selected(row, place int, selections []selection) *value {
 		for _, name := range in.table.Key {
 			key := in.table.Place(name)
 			keys := slices.Repeat([]value{s.equal[key]}, len(values))
-			if shown := s.column(key); len(shown) == len(values) {
+			if shown := s.exactly().column(key); len(shown) == len(values) {
 				keys = shown
 			}
 			for i := range matches {
@@ -215,13 +223,24 @@ func (in *insertion) has(row, place int, v value) bool {
 	}
 	own := given(in.rows[row][i], in.Bind)
 	n, isInteger := v.integer()
-	switch m, _ := own.integer(); {
-	case own.data == nil:
+	switch m, ownIsInteger := own.integer(); {
+	case own.data == nil || own.mayBeRespelt():
 		return false
 	case in.columns[i].Sequence != 0:
-		return isInteger && n == m
+		return isInteger && ownIsInteger && n == m
 	case in.columns[i].MakesUUID() && !own.binary:
 		return string(own.data) == v.uuid().String()
 	}
 	return own.binary == v.binary && bytes.Equal(own.data, v.data) && !dated.Match(v.data)
 }
+
+// mayBeRespelt reports whether an input may be a number or a UUID that a column of text would get in another spelling, as 1e3 and '007'::int do.
+func (v value) mayBeRespelt() bool {
+	text := string(v.data)
+	if _, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && !v.binary {
+		return !plainNumber.MatchString(text)
+	}
+	return !v.binary && len(text) > len(uuid.Nil) && v.uuid() != uuid.Nil && v.uuid().String() != text
+}
+
+var plainNumber = regexp.MustCompile(`^(0|-?[1-9]\d*)(\.\d+)?$`)

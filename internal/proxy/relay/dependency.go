@@ -63,6 +63,21 @@ func (s *Session) noteSuspended(e *expect) {
 	}
 }
 
+// noteUnrun comes at the end of a request. A portal that it leaves bound has its snapshot, and all of its rows yet to give.
+func (s *Session) noteUnrun() {
+	w := s.w
+	note := func(name string, p *portal) {
+		if p.Statement != nil && !p.Sent() && !p.Local && p.Delegated == nil && s.backend != nil && len(p.Query.Statements) == 1 && p.Query.Statements[0].ReadsRows {
+			w.basis.FetchesInParts()
+			w.tenure.Suspended(name, s.backend.id.Epoch)
+		}
+	}
+	note("", w.portals.Unnamed())
+	for name, p := range w.portals.Named() {
+		note(name, p)
+	}
+}
+
 // checkFetch comes just before an Execute is sent. seen is from surelySeen.
 func (w *work) checkFetch(name []byte, limit int, seen control.LSN) flow.Step {
 	p := w.portals.Get(name)

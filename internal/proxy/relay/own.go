@@ -60,6 +60,7 @@ func (s *Session) sendBeforeStatements(stmts []effects.Statement, bind []byte) {
 // open when its client is answered, and reports whether there was anything to ask.
 func (s *Session) sendAtRequestEnd() bool {
 	w := s.w
+	s.noteUnrun()
 	if !w.started || w.plan.Read() || w.commit.Ending() || w.erred || w.Status() == wire.Failed {
 		return false
 	}
