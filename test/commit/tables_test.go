@@ -14,6 +14,7 @@ import (
 const readTables = `create table source@ (id int primary key, n int, u int, big text); create index on source@ (u); insert into source@ values (1, 1), (2, 2);
 create table target@ (id int); create view view@ as table source@;
 create table parted@ (id int) partition by list (id); create table part@ partition of parted@ for values in (1); create table loose@ (id int); insert into loose@ values (2);
+create table slots@ as select generate_series(1, 199) n, 0 as owner;
 create table counted@ (id int); create table stamped@ (id serial primary key, at timestamptz default now(), v int, u uuid default gen_random_uuid());
 create view older@ as select * from stamped@ where at < (select max(at) from stamped@);
 create view first@ as select * from stamped@ where id < 3; create view ones@ as select * from stamped@ where v = 1;
@@ -36,6 +37,8 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		stamp    = "insert into stamped@ (v) values (1);"
 		byTarget = "with gone as (delete from source@ where id < (select max(id) from target@)) select"
 		drawn    = "select set_config('app.lot', (5 + random() * 9)::int::text, true) is null;"
+		booking  = "update slots@ set owner = 1 where n in "
+		booked   = "update slots@ set owner = 2 where n > 1"
 		late     = "insert into source@ values (3)"
 	)
 	cases := []struct{ name, pending, write, meanwhile, want string }{
@@ -70,9 +73,9 @@ func TestAWriteIsReplayedUnlessTheTablesThatItReadHaveChanged(t *testing.T) {
 		{"it does in a window", "", stamp + "delete from stamped@ where id in (select id from (select id, rank() over (order by at) from stamped@) r where rank > 1)", "", notReplayed},
 		{"a UUID that it stored orders rows", "", stamp + "delete from stamped@ where id in (select id from stamped@ order by u, id limit 1)", "", notReplayed},
 		{"an id that it stored does", "", stamp + "delete from stamped@ where id in (select id from stamped@ order by id desc offset 9)", "", replayed},
-		{"an id that it stored is matched in another table", "", stamp + "delete from source@ where id in (select id from stamped@)", late, notReplayed},
-		{"that table has not changed", "", stamp + "delete from source@ where id in (select id from stamped@)", "insert into target@ values (1)", replayed},
-		{"a copy of the id is", "", stamp + "insert into target@ select id from stamped@; delete from source@ where id in (table target@)", late, notReplayed},
+		{"an id that it stored is matched in another table", "", stamp + booking + "(select id from stamped@)", booked, notReplayed},
+		{"that table has not changed", "", stamp + booking + "(select id from stamped@)", "insert into target@ values (1)", replayed},
+		{"a copy of the id is", "", stamp + "insert into target@ select id from stamped@;" + booking + "(table target@)", booked, notReplayed},
 		{"a time that it stored as a number chooses rows", "", "insert into target@ values (extract(epoch from now()));" + byTarget, "", notReplayed},
 		{"a random number that it stored does", "", "insert into target@ values (random() * 9);" + byTarget, "", notReplayed},
 		{"a constant that it stored does", "", "insert into target@ values (2);" + byTarget, "", replayed},
