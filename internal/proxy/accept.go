@@ -116,7 +116,7 @@ func (c consoleConn) Write(p []byte) (int, error) {
 }
 
 func (p *Proxy) adopt(d *netloop.Dialogue, c *login.Client) error {
-	client := relay.Client{Address: d.RemoteAddr().String()}
+	client := relay.Client{Address: d.RemoteAddr().String(), TLS: c.TLS}
 	for _, setting := range c.Settings {
 		if earlier, has := client.Settings.Get(setting.Name); has && setting.Name == "datestyle" {
 			setting.Value = session.DateStyle(earlier, setting.Value)

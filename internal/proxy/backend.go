@@ -42,6 +42,7 @@ func (p *Proxy) openBackend(ctx context.Context, node control.Node, who relay.Id
 		return nil, relay.Greeting{}, err
 	}
 	g := relay.Greeting{PID: server.PID, Parameters: map[string]string{}, Notices: server.Notices}
+	g.Connection.ByPassword, g.Connection.Plain, g.Connection.Encrypted = server.ByPassword, server.Plain, server.Encrypted
 	for _, param := range server.Params {
 		g.Parameters[param.Name] = param.Value
 	}

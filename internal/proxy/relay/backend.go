@@ -27,6 +27,7 @@ import (
 	"holdfast/internal/proxy/relay/ring"
 	"holdfast/internal/proxy/relay/rounds"
 	"holdfast/internal/proxy/relay/settings"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/relay/textwatch"
 	"holdfast/internal/proxy/relay/warm"
 	"holdfast/internal/proxy/route"
@@ -78,6 +79,7 @@ type Backend struct {
 	login           login.Backend
 	reported        reported.Server
 	snapshotDefault bool
+	connection      standin.Connection
 	statements      prepared.Set
 	lastSchemas     uint32 // where the search path of its last user led, as in eager.Settings
 	lastUser        *Session
@@ -96,6 +98,7 @@ func (b *Backend) Connected(link Link, g Greeting) {
 	r.tick()
 	b.link = link
 	b.id.PID, b.id.Started, b.snapshotDefault = g.PID, g.Started, block.IsSnapshot(g.Isolation)
+	b.connection = g.Connection
 	b.life.Connected(g.EndToEnd, g.Loopback)
 	for name, value := range g.Parameters {
 		b.reported.Note(name, value)

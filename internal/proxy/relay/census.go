@@ -70,7 +70,7 @@ func (b *Backend) owner() control.Owner {
 // activity stands for the session's row in pg_stat_activity, where no backend of the primary has a better one.
 func (s *Session) activity(origin time.Time, ascii bool) control.Activity {
 	w := s.w
-	shown := standin.Session{PID: s.key.PID, User: s.class.User, Database: s.class.Database, Application: s.told.Get("application_name"), Address: s.address, Since: s.since}
+	shown := standin.Session{PID: s.key.PID, User: s.class.User, Database: s.class.Database, Application: s.told.Get("application_name"), Address: s.address, Encryption: s.encryption, Since: s.since}
 	if w != nil && s.request.UnderWay() {
 		shown.Active, shown.Query, shown.Changed = true, w.running(), max(w.clock.Began(), s.since)
 	} else if shown.Changed = s.kept.IdleFrom(max(s.readyAt, s.since)); w != nil {

@@ -6,7 +6,7 @@ var protocolFates = []fated{
 	{byItsParts, `Session: eager w; work: queuing cursor startPortal checkpoint txn attempt portals analyzed; Place: Client Script; Client: begin; Session: doom request; work: lost; attempt: flight; Set: unnamed;
 		txn: placement awaited; attempt: routing train pipeline doubts proof quarantine reads judgement steering schema made tenure draws
 		introspection lending restoration before ending marks displacement; txn: respite; ending: naming epilogue triggers holdings`, ""},
-	{keptAsIs, "Session: key address since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
+	{keptAsIs, "Session: key address encryption since startup settings told greeted unknown unheard; Doom: cause; Request: underWay partlyDone", ""},
 	{summedUp, "Session: statements sequences", "State untold"},
 	{summedUp, "Session: class", "Login"},
 	{summedUp, "Session: inherited", "inherited"},

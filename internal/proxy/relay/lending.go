@@ -41,6 +41,20 @@ func (s *Session) rewrite(text []byte, stmts []effects.Statement) *effects.Rewri
 	return effects.Rewrite(text, s.told.Lexing, stmts, met, s.key.PID, s.class.db.Analyzer().Shadowed(s.searchPath())...)
 }
 
+// checkConnection refuses statements that would take the backend's connection for the client's.
+func (s *Session) checkConnection(stmts []effects.Statement) flow.Step {
+	var read effects.Connection
+	for i := range stmts {
+		if body := s.executes(&stmts[i]); body != nil {
+			read |= body[0].Connection
+		}
+		if !s.w.skips(&stmts[i]) {
+			read |= stmts[i].Connection
+		}
+	}
+	return flow.RefuseWith(s.backend.connection.Refusal(read, s.encryption))
+}
+
 // lendNeeds comes between enter and the statements. bind is their Bind, if they
 // have one. If it returns false, the session is parked or the request has failed.
 func (s *Session) lendNeeds(stmts []effects.Statement, bind []byte) bool {

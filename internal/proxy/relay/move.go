@@ -47,7 +47,7 @@ func (r *Relay) arrive(m takeover.Moving, inherited uint8, outdated *effects.Ana
 	r.tick()
 	state := m.State
 	s := &Session{
-		r: r, key: m.Key, address: m.Address, since: r.now - m.Age, seen: proof.NewSight(&r.frontier),
+		r: r, key: m.Key, address: m.Address, encryption: m.Encryption, since: r.now - m.Age, seen: proof.NewSight(&r.frontier),
 		startup: state.Startup, settings: state.Settings, greeted: state.Greeted, told: state.Told,
 		statements: state.Statements, sequences: state.Sequences, unknown: state.Unknown, unheard: m.Unheard, inherited: inherited,
 	}

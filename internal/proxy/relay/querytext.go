@@ -54,10 +54,10 @@ func (s *Session) showsText(stmts []effects.Statement) bool {
 	return effects.ShowsText(stmts) || len(stmts) == 1 && effects.ShowsText(s.executes(&stmts[0]))
 }
 
-// checkStandIns refuses those if they need one on their backend. It follows enter, which settles the values of sequences that that has.
+// checkStandIns refuses statements that need one on their backend, and can have none. It follows enter, which settles the values of sequences that that has.
 func (s *Session) checkStandIns(stmts []effects.Statement) flow.Step {
-	if !s.showsText(stmts) {
-		return flow.Step{}
+	if next := s.checkConnection(stmts); next.Kind != flow.Proceed || !s.showsText(stmts) {
+		return next
 	}
 	replaced := effects.Replaced & (standin.MetFor(&s.settings, &s.class.logins) | effects.ComputedNames)
 	lacked := func(oid uint32) bool {

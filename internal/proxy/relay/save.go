@@ -82,7 +82,7 @@ func (s *Session) startKeeping() {
 		return
 	}
 	if slot := link.Keep(); slot != nil {
-		s.kept = takeover.Keep[loginKey, *Backend](link, slot, s.key, s.address, r.world.Clock().Add(s.since-r.now))
+		s.kept = takeover.Keep[loginKey, *Backend](link, slot, s.key, s.address, s.encryption, r.world.Clock().Add(s.since-r.now))
 		s.saveValues()
 	}
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"crypto/tls"
 	"time"
 
 	"holdfast/internal/proxy/outbox"
@@ -24,6 +25,7 @@ import (
 	"holdfast/internal/proxy/relay/reuse"
 	"holdfast/internal/proxy/relay/ruling"
 	"holdfast/internal/proxy/relay/script"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/wire"
@@ -36,18 +38,20 @@ const highWater = 256 << 10
 type Client struct {
 	Settings session.Settings // from the startup packet
 	Address  string
+	TLS      *tls.ConnectionState // nil for none
 }
 
 // Session is one client connection.
 type Session struct {
-	r       *Relay
-	client  outbox.Client
-	class   *class
-	key     control.CancelKey
-	address string
-	since   time.Duration
-	readyAt time.Duration // when its latest request ended
-	place   placing.Place
+	r          *Relay
+	client     outbox.Client
+	class      *class
+	key        control.CancelKey
+	address    string
+	encryption standin.Encryption
+	since      time.Duration
+	readyAt    time.Duration // when its latest request ended
+	place      placing.Place
 
 	carried deadline.Client
 
@@ -98,7 +102,7 @@ type Session struct {
 // NewSession returns a session, which does nothing until Start.
 func (r *Relay) NewSession(c *Client) *Session {
 	startup := c.Settings.Only(session.Lasting)
-	return &Session{r: r, address: c.Address, startup: startup, settings: startup.Clone()}
+	return &Session{r: r, address: c.Address, encryption: standin.EncryptionOf(c.TLS), startup: startup, settings: startup.Clone()}
 }
 
 // Start hands the session its connection, on which AuthenticationOk has been sent.

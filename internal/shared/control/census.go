@@ -81,6 +81,7 @@ type Activity struct {
 		Addr  string    `json:"client_addr,omitempty"`
 		Port  uint16    `json:"client_port"`
 		Start time.Time `json:"backend_start"`
+		TLS
 	} `json:"client"`
 	State struct {
 		State       string    `json:"state"`
@@ -91,6 +92,17 @@ type Activity struct {
 		WaitType    string    `json:"wait_event_type,omitempty"`
 		Wait        string    `json:"wait_event,omitempty"`
 	} `json:"state"`
+}
+
+// TLS is a session's columns of pg_stat_ssl. Those that are not known are NULL.
+type TLS struct {
+	Used    *bool  `json:"ssl,omitempty"`
+	Version string `json:"version,omitempty"`
+	Cipher  string `json:"cipher,omitempty"`
+	Bits    int    `json:"bits,omitempty"`
+	Subject string `json:"client_dn,omitempty"`
+	Serial  string `json:"client_serial,omitempty"`
+	Issuer  string `json:"issuer_dn,omitempty"`
 }
 
 // MaxActivity is the most sessions whose Activity is gathered.

@@ -24,7 +24,7 @@ var builtinFlags = byName(map[Flags]string{
 
 	PrimaryOnly | TransactionTime | SeesTimeout | lists: `pg_show_all_settings`,
 
-	PrimaryOnly: `current_query currtid2 inet_client_addr inet_client_port inet_server_addr inet_server_port
+	PrimaryOnly: `system_user current_query currtid2 inet_client_addr inet_client_port inet_server_addr inet_server_port
 		pg_is_in_recovery pg_is_other_temp_schema mxid_age pg_available_extension_versions
 		pg_available_extensions pg_available_wal_summaries pg_backend_pid pg_blocking_pids pg_collation_actual_version
 		pg_conf_load_time pg_config pg_control_checkpoint pg_control_init pg_control_recovery pg_control_system

@@ -178,6 +178,7 @@ type Statement struct {
 	Overloads     bool   // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ShowsText     bool   // it may call current_query(), or is a whole Query that may not be cut
 	Tied          bool   // it must come in one message with the statement before it
+	Connection    Connection
 	Clocks        Clocks
 	ReadsRows     bool       // it may read rows that it does not lock
 	Keepable      bool       // it calls nextval, or inserts into a table with a default whose value a replay can keep

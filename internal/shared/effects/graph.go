@@ -293,6 +293,9 @@ func (l *loader) defineCFunction(u *unit, volatile, stateless bool, library, sym
 	if known && flags&(PrimaryOnly|TransactionTime|Writes) == PrimaryOnly|TransactionTime { // a library for monitoring
 		l.link(u.ID, readsStatistics)
 	}
+	if library == "sslinfo" {
+		l.link(u.ID, sslinfoNode(symbol))
+	}
 	u.Upkeep = upkeepLibraries[library]
 }
 

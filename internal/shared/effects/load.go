@@ -284,6 +284,9 @@ func (l *loader) systemRelation(u *unit, kind byte) {
 	if kind == 'v' && !replicatedViews[u.Name] {
 		l.flag(u.ID.at(actRead), PrimaryOnly|TransactionTime)
 	}
+	if u.Name == tlsView {
+		l.link(u.ID.at(actRead), readsEncryption)
+	}
 	if u.Name == "pg_settings" {
 		l.flag(u.ID.at(actRead), SeesTimeout)
 		l.flag(u.ID.at(actUpdate), Opaque) // a rule turns it into set_config

@@ -40,6 +40,8 @@ func builtinNode(name string) nodeID {
 		return disguisesFresh
 	case name == "current_query":
 		return readsQueryText
+	case name == "system_user":
+		return readsLogin
 	case name == UUID7:
 		return makesUUID7
 	case wallClocks[name]:

@@ -131,7 +131,9 @@ func (w *walker) standInView(r *pg.RangeVar) bool {
 	if has = has && (r.Schemaname == "" || r.Schemaname == "pg_catalog") && r.Catalogname == ""; has {
 		w.Flags |= PrimaryOnly | TransactionTime
 		w.Flags |= listing(r.Relname)
-		w.need(w.viewNeeds(r))
+		if w.need(w.viewNeeds(r)); r.Relname == tlsView {
+			w.noteTLSView()
+		}
 		for _, namesake := range w.find(r.Relname).relations {
 			if namesake.Schema != "pg_catalog" && r.Schemaname == "" {
 				w.use(namesake.Actions[actRead])

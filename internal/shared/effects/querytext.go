@@ -81,6 +81,7 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 	for i := range statements {
 		st := &statements[i]
 		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)
+		whole.Connection |= st.Connection
 		whole.Traits, whole.Currvals = whole.Traits|st.Traits&DefersQueryText, append(whole.Currvals, st.Currvals...)
 		if whole.Isolation = max(whole.Isolation, st.Isolation); st.steersTransaction() || st.Flags&CopyIn != 0 {
 			whole.Flags |= Unparsed | writes | commits

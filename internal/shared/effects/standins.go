@@ -21,9 +21,13 @@ var standInViews = map[string]standIn{
 	"pg_stat_activity": {needs: Owners | Activity, sql: probe.Qualified(`select * from @jsonb_populate_recordset(
 		cast(null as @pg_stat_activity), cast(@current_setting('` + probe.ActivitySetting + `') as @jsonb))`)},
 
+	// A session's row is made from its activity. Any other is the server's.
+	tlsView: {needs: Owners | Activity, sql: probe.Qualified(`select r.* from @jsonb_array_elements(cast(@current_setting('`+probe.ActivitySetting+`') as @jsonb)) a,
+		@jsonb_populate_record(cast(null as @pg_stat_ssl), a) r where `+probe.IsSession("r.pid")+` and a ->> 'client_port' is not null
+		union all `) + withPIDs(tlsView).where("not "+probe.IsSession("r.pid")).sql},
+
 	"pg_locks":                      withPIDs("pg_locks").where(notAGuard),
 	"pg_aios":                       withPIDs("pg_aios"),
-	"pg_stat_ssl":                   withPIDs("pg_stat_ssl"),
 	"pg_stat_gssapi":                withPIDs("pg_stat_gssapi"),
 	"pg_stat_progress_analyze":      withPIDs("pg_stat_progress_analyze"),
 	"pg_stat_progress_cluster":      withPIDs("pg_stat_progress_cluster"),

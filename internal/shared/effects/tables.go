@@ -58,6 +58,9 @@ var (
 	readsQueryText     = databaseUnit.at(15)
 	cascadesWithin     = databaseUnit.at(16)
 	readsStatementTime = databaseUnit.at(30)
+	readsLogin         = databaseUnit.at(31)
+	readsEncrypted     = databaseUnit.at(32)
+	readsEncryption    = databaseUnit.at(33)
 	makesUUID7         = databaseUnit.at(17)
 )
 
@@ -71,6 +74,7 @@ type reached struct {
 	catalogs, anyTable, lookups, view  bool
 	wallClock, statementTime, restarts bool
 	statistics, hidesText, queryText   bool
+	connection                         Connection
 	fresh                              FreshUse
 	written                            []TableChanges
 	ranked                             []nodeID
@@ -91,6 +95,12 @@ func (r *reached) note(id nodeID) (done bool) {
 		r.wallClock = true
 	case readsStatementTime:
 		r.statementTime = true
+	case readsLogin:
+		r.connection |= HowLoggedIn
+	case readsEncrypted:
+		r.connection |= WhetherEncrypted
+	case readsEncryption:
+		r.connection |= HowEncrypted
 	case restartsSequences:
 		r.restarts = true
 	case readsStatistics:

@@ -106,6 +106,7 @@ type walker struct {
 	needsItsBlock bool           // see noteOtherTables
 	textInSight   bool           // see splicesInSight
 	valuesGiven   bool           // see givesValues
+	listsTLS      bool           // its own text reads pg_stat_ssl
 	fillsTable    bool           // that DDL is CREATE TABLE AS
 	conditions    []*pg.A_Expr   // see noteCondition
 	inCondition   bool           // the statement is the SELECT of one
@@ -286,6 +287,7 @@ func (w *walker) advanceUnknown() {
 func (w *walker) finish() Statement {
 	s, own := *w.top, leaning{w.Flags & (leans | wavers), slices.Clip(w.Reads)}
 	w.reached = reached{}
+	stores := w.Traits&AttachesCode != 0 || w.Validates
 	ownTypes, setsRole := slices.Clip(w.DeclaredIn), namesRole(w.Sets)
 	if s.ParseDraws, s.DefersNotices = w.gather(); w.Flags&Defines == Defines {
 		w.usesUnnamed()
@@ -298,6 +300,7 @@ func (w *walker) finish() Statement {
 		w.Flags, own.flags = w.Flags|byChance, own.flags|byChance
 	}
 	w.settleClocks(&s)
+	w.settleConnection(&s, stores)
 	w.settleQueryText(&s)
 	w.settleTarget(&s)
 	w.settleDependency(&s, own)

@@ -84,7 +84,8 @@ type Config struct {
 
 // Client is a connection that has been sent AuthenticationOk, or a cancel request.
 type Client struct {
-	Conn           net.Conn // from tlsrecord.Accept if the client chose TLS
+	Conn           net.Conn             // from tlsrecord.Accept if the client chose TLS
+	TLS            *tls.ConnectionState // nil if it did not
 	User, Database string
 	// Alias is the name by which it has asked for the database, if that is another.
 	Alias string

@@ -39,6 +39,9 @@ type Server struct {
 	PID     uint32
 	Params  []Setting // names as the server reported them
 	Notices []byte    // whole messages
+
+	// None of these is set for one that has come through the door.
+	ByPassword, Plain, Encrypted bool
 }
 
 // Line is a connection to a server that is ready for a login. The server gives it no backend's place until then.
@@ -85,7 +88,8 @@ func (l *Line) LogIn(ctx context.Context, user, database string, c Credentials, 
 		return d.logIn(append([]Setting{{"user", user}, {"database", database}}, params...))
 	})
 	if err == nil {
-		return &Server{Conn: d.Conn, PID: d.PID, Params: d.Params, Notices: d.Notices}, nil
+		plain := l.conn == l.Socket
+		return &Server{Conn: d.Conn, PID: d.PID, Params: d.Params, Notices: d.Notices, ByPassword: d.ByPassword, Plain: plain, Encrypted: !plain}, nil
 	}
 	l.Socket.Close()
 	if d.refusal != nil {
@@ -189,7 +193,8 @@ func (d *dialling) answer(r wire.Reader) error {
 	if c.password != "" {
 		c.md5 = md5Hash(c.password, d.user)
 	}
-	switch kind := r.Int32(); {
+	kind := r.Int32()
+	switch d.ByPassword = d.ByPassword || kind != authOK; {
 	case kind == authOK && !r.Short:
 		return nil
 	case kind == authMD5 && c.md5 != "":

@@ -101,6 +101,6 @@ func (l *attempt) handshake(unread []byte) error {
 		l.garbled = true
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	l.conn = conn
+	l.conn, l.client.TLS = conn, &l.secure.ConnectionState
 	return nil
 }

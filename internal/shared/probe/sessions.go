@@ -59,6 +59,9 @@ func Shown(pid string) string {
 	return Qualified(`coalesce(cast((select cast(@current_setting('` + OwnersSetting + `') as @jsonb)) ->> cast(` + pid + ` as @text) as @int4), ` + pid + `)`)
 }
 
+// IsSession returns a condition that holds if a PID that clients see is a session's.
+func IsSession(pid string) string { return `(` + pid + ` >= 2 * ` + sparePIDs + `)` }
+
 // Behind returns an expression for the PID of the backend that stands behind one that clients see.
 func Behind(pid string) string {
 	return Qualified(`case when ` + pid + ` >= ` + sparePIDs + ` then ` + Shown(pid) + ` else ` + pid + ` end`)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdfast/internal/proxy/pool"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/shared/wire"
 )
 
@@ -19,6 +20,7 @@ type Greeting struct {
 
 	RoleOID, DatabaseOID uint32 // zero if the Identity has none
 	Rows                 uint64 // on a standby, as in control.Outset
+	Connection           standin.Connection
 	Notices              []byte
 }
 

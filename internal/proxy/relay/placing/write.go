@@ -21,7 +21,7 @@ import (
 func StackableWrite(st *effects.Statement) bool {
 	const harmless = effects.PrimaryOnly | effects.ForceMarker | effects.Unlogged | effects.TransactionTime | effects.Locks
 	return st.Kind == effects.Plain && st.Flags&^harmless == effects.Writes && len(st.Sets) == 0 && st.Isolation == effects.DefaultIsolation &&
-		st.Needs&^effects.ConstantNeeds == 0 && st.Hidden&^effects.Notifies == 0 &&
+		st.Needs&^effects.ConstantNeeds == 0 && st.Hidden&^effects.Notifies == 0 && st.Connection == 0 &&
 		!slices.ContainsFunc(st.Gets, func(get effects.Setting) bool { return get.Param != 0 })
 }
 

@@ -14,6 +14,7 @@ import (
 type Session struct {
 	PID                                  uint32
 	User, Database, Application, Address string
+	Encryption                           Encryption
 	Since                                time.Duration // its login
 
 	Active  bool          // within a request
@@ -30,6 +31,7 @@ func (s *Session) Row(origin time.Time, ascii bool) control.Activity {
 		a.Client.Addr, a.Client.Port = address.Addr().WithZone("").String(), address.Port()
 	}
 	state := &a.State
+	a.Client.TLS = s.Encryption.row(ascii)
 	a.Client.Start, state.Change, state.Query = at(s.Since), at(s.Changed), printable(s.Query, ascii)
 	if s.Active {
 		state.State, state.Start, state.Transaction = "active", state.Change, state.Change

@@ -14,6 +14,7 @@ import (
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/deadline"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -59,9 +60,12 @@ type Kept[C, B comparable] struct {
 	heir *Heir // if it has come from a process that died, until a request of its has been answered
 }
 
+// addressEnd parts a client's address from its encryption, which the oldest checkpoints lack.
+const addressEnd = "\x00"
+
 // Keep takes the slot that a link has given.
-func Keep[C, B comparable](link Keepable, slot *checkpoint.Slot, key control.CancelKey, address string, born time.Time) *Kept[C, B] {
-	identity := checkpoint.AppendBytes(checkpoint.AppendUint(checkpoint.AppendUint(slot.Scratch(), key.PID), key.Secret), address)
+func Keep[C, B comparable](link Keepable, slot *checkpoint.Slot, key control.CancelKey, address string, encryption standin.Encryption, born time.Time) *Kept[C, B] {
+	identity := checkpoint.AppendBytes(checkpoint.AppendUint(checkpoint.AppendUint(slot.Scratch(), key.PID), key.Secret), address+addressEnd+string(encryption))
 	return &Kept[C, B]{link: link, slot: slot, identity: string(checkpoint.AppendUint(identity, born.UnixMicro()))}
 }
 

@@ -6,6 +6,7 @@ import (
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/login"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
 )
@@ -20,11 +21,12 @@ type Login struct {
 // Moving is a session on its way to another relay.
 type Moving struct {
 	Login
-	Key     control.CancelKey
-	Address string
-	Age     time.Duration
-	State   *session.State
-	Unheard *dialogue.Unheard
+	Key        control.CancelKey
+	Address    string
+	Encryption standin.Encryption
+	Age        time.Duration
+	State      *session.State
+	Unheard    *dialogue.Unheard
 }
 
 // Inherited is a session as another process has left it.
@@ -48,5 +50,5 @@ func Inherit(record []byte, saved *checkpoint.Saved, restorer *session.Restorer,
 
 // AsMoving is the part that any session brings to another process.
 func (in *Inherited) AsMoving(now time.Time) Moving {
-	return Moving{Login: in.Login, Key: in.Key, Address: in.Address, Age: now.Sub(in.Born), State: in.State, Unheard: in.Unheard}
+	return Moving{Login: in.Login, Key: in.Key, Address: in.Address, Encryption: in.Encryption, Age: now.Sub(in.Born), State: in.State, Unheard: in.Unheard}
 }

@@ -2,11 +2,13 @@ package takeover
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
 	"holdfast/internal/proxy/relay/dialogue"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -33,15 +35,16 @@ type Head struct {
 // Remains is a session as another process has left it.
 type Remains struct {
 	Head
-	Key      control.CancelKey
-	Address  string
-	Born     time.Time
-	State    *session.State
-	Standing *session.Parameters
-	Untold   []session.Change
-	Input    []byte
-	StillFor time.Duration // its worker had done nothing
-	InputAt  time.Time     // see InputCame
+	Key        control.CancelKey
+	Address    string
+	Encryption standin.Encryption
+	Born       time.Time
+	State      *session.State
+	Standing   *session.Parameters
+	Untold     []session.Change
+	Input      []byte
+	StillFor   time.Duration // its worker had done nothing
+	InputAt    time.Time     // see InputCame
 	Progress
 }
 
@@ -51,7 +54,9 @@ func Read(record []byte, saved *checkpoint.Saved, restorer *session.Restorer, lo
 	in = &Remains{}
 	r := checkpoint.NewReader(record)
 	cell := uint32(r.Uint())
-	in.Key, in.Address = control.CancelKey{PID: uint32(r.Uint()), Secret: uint32(r.Uint())}, r.Text()
+	in.Key = control.CancelKey{PID: uint32(r.Uint()), Secret: uint32(r.Uint())}
+	address, encryption, _ := strings.Cut(r.Text(), addressEnd)
+	in.Address, in.Encryption = address, standin.Encryption(encryption)
 	in.Born, in.Inherited = time.UnixMicro(int64(r.Uint())), uint8(r.Uint())
 	if in.Seen = control.LSN(r.Uint()); in.Seen != 0 {
 		in.Primary = r.Text()
