@@ -44,6 +44,6 @@ Only the last row sends anything new. Of 48 libraries of contrib, PostGIS and pg
 
 ## Left
 
-- A custom setting that only C code reads is still lost if its name is computed or is within SQL, or if the library may define settings of its own. Its constants then cannot be told from those settings, whose defaults would become the session's. Case: `c_code_computes_its_own_setting`.
+- A custom setting that only C code reads is still lost if its name is within SQL, or if the library may define settings of its own. Its constants then cannot be told from those settings, whose defaults would become the session's. Case: `module_computes_its_own_setting`. A computed name [now pins](bugs/library-and-computed-setting-are-lost.md).
 - The symbols are listed by hand. Code that writes to the server's variables, or runs only from a hook or as a table's access method, is not seen.
 - A file that is replaced under a running server is judged anew only as its objects are read again.

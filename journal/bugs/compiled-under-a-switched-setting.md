@@ -17,6 +17,6 @@ In the midst of a transaction, such a request moves it off a backend with others
 
 That at first refused the head of a dump, which sets `standard_conforming_strings` to `on` when it is on. The tester of session state, a model, found it. "the head of a dump in a block that has written" shows it.
 
-**Not covered.** A path that only the server's configuration gives is taken for `public`.
+**A path that only the server's configuration gives** was still taken for `public`, and for the same after a reload. That was found by reading. It now matches no other path, and is told apart by the hash of its value (`compiled_under_the_servers_path`).
 
 **Test.** `TestASessionThatFollowsAnotherOnItsBackend`, and the script "function's type beneath a definer, and after a swap" of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn` in `test/protocol`.

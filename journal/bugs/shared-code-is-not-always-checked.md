@@ -15,6 +15,7 @@ So if any catalog of `probe.MayAskChanged` was closed, only the statement's own 
 
 **Cost.** That is still what happens, with closed catalogs, under a `SET role` clause or an agent of commit e453cbd, unless `PUBLIC` may use the schema. A transaction that cannot move gets 40001 once.
 
-**Not covered.** From reading the code, and not reproduced: a namesake is missed if the role reaches it only through two objects, such as an open view of a table in the closed schema whose trigger calls it.
+**A namesake behind two objects** was still missed, such as the trigger of a table in a closed schema behind an open view. That was found by reading, and then reproduced (`closed_type_behind_a_view`).
+Whatever a relation or a type leads to in another schema now counts as reached by every role. A role that may not use that schema pays a new backend for such a statement.
 
-**Test.** The case, in `test/known/fixed`.
+**Test.** The cases, in `test/known/fixed`.

@@ -6,7 +6,7 @@ var settingsFates = []fated{
 	{summedUp, "Doubts: starts", "acted unmarked sentWhole drawn ran computed"},
 	{summedUp, "Doubts: newList; madeSoFar: made mayMake", "made mayMake"},
 	{summedUp, "freeText: found; Doubts: unsettled late blind opaque", "doom doomIfCommitted made mayMake drawn"},
-	{derived, "Needs: Unset NoTemp Path NoPath Startup Modules Spare NoTempSchema likesFresh", "another run finds its backend by the same checks"},
+	{derived, "Needs: Unset NoTemp Path NoPath Kept Startup Modules Spare NoTempSchema likesFresh", "another run finds its backend by the same checks"},
 	{safelyLost, "User: hasTempSchema saysTempFirst", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "User: compilesAnew", "it speaks of backends that are gone"},
 	{safelyLost, "User: pinnedBefore", "it chooses among ways that are all right"},

@@ -41,7 +41,7 @@ func (s *Session) heedReload(stmts []effects.Statement, bind []byte) {
 	if !b.reuse.RunsOthersPlans(&s.user) || bind != nil && len(bind) == 0 || s.w.query == nil || db.Analyzer().Builtin() {
 		return
 	}
-	run, due := s.codeRuns.Due(b.id.Node, s.w.query.ShapeID, stmts)
+	run, due := s.codeRuns.Due(&db.reloads, b.id.Node, s.w.query.ShapeID, stmts, s.r.now)
 	if !due {
 		return
 	}

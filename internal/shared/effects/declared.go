@@ -118,12 +118,15 @@ func (m Meaning) Misleads(earlier Meaning) bool {
 	return m.Several && !earlier.Several
 }
 
-// Meaning returns that of one of Statement.Declares.
+// Meaning returns that of one of Statement.Declares, or of Kept.Functions.
 func (a *Analyzer) Meaning(name string) Meaning { return a.catalog.meaning(name) }
 
 func (c *catalog) meaning(name string) Meaning {
 	if name == anyCollation {
 		return c.collations()
+	}
+	if function, isFunction := strings.CutPrefix(name, functionMark); isFunction {
+		return c.definitionsOf(function)
 	}
 	name, column, isColumn := strings.Cut(name, columnSeparator)
 	n, wanted := c.named(name), shortHash(column)

@@ -203,7 +203,7 @@ type Statement struct {
 	Retypes       []string   // the relations that it makes, and the columns that it gives other types
 	Changes       *Changes   // with Schema, if it has DDL that is understood
 
-	Kept *Kept // nil if its domains and indexes hold nothing of the session that first uses them on a backend
+	Kept *Kept // nil unless a backend keeps some of a user's function in the plan of one of its domains or indexes
 
 	TypeSchemas []uint32    // of Declares, in order, if not every role need be allowed to use them
 	TypeRights  *TypeRights // who must be

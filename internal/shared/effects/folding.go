@@ -13,11 +13,14 @@ import (
 // Most code gives the same answers whatever the settings under which it was planned. This file finds the rest: see FoldsSetting.
 
 // plainTypes are read and written alike under all settings, but for the constants that readBySetting matches.
-var plainTypes = setOf(`bool int2 int4 int8 numeric oid text varchar bpchar name uuid json jsonb regclass regtype regconfig
+var plainTypes = setOf(`bool int2 int4 int8 numeric oid text varchar bpchar name uuid json jsonb regclass regtype regconfig regdictionary
 	date time timetz timestamp timestamptz interval`)
 
 // readBySetting matches what may be a date, a time, an interval of several fields, money, XML or an array with a NULL.
 var readBySetting = regexp.MustCompile(`(?is)\d\D+\d|\d{6}|\p{Sc}\d|<.*>|\{.*null|` + sqltext.Hole)
+
+// ofPattern matches a class with a range of digits, or a count, in a regular expression.
+var ofPattern = regexp.MustCompile(`\[[^\[\],: ]*0-9[^\[\],: ]*\]|\{\d+,?\d*\}`)
 
 // floatOperators make a float of integers.
 var floatOperators = setOf("^ |/ ||/")

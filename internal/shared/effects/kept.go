@@ -19,6 +19,8 @@ type Kept struct {
 	Role     bool
 	Moment   bool       // the time, a row or a setting that was read, or anything else that no other session has in common
 	Among    [][]string // for each name that the search path resolves, the schemas that have it
+	// Functions stands for those whose definitions are in them, for Analyzer.Meaning. The server does not notice that one is replaced.
+	Functions []string
 }
 
 // application is a call of a user's function, as the planner sees it.
@@ -93,7 +95,7 @@ type keeping struct {
 	seen map[application]bool
 }
 
-// settleKept takes the calls in those expressions, and the code that the statement runs. It returns nil if they hold nothing of a session.
+// settleKept takes the calls in those expressions, and the code that the statement runs. It returns nil if the planner leaves all those calls as they are.
 func (w *walker) settleKept(applied []application, switching, running []*node) *Kept {
 	k := keeping{walker: w, seen: map[application]bool{}}
 	for _, call := range applied {
@@ -107,7 +109,7 @@ func (w *walker) settleKept(applied []application, switching, running []*node) *
 		k.Moment = k.Moment || slices.ContainsFunc(function.Switches, func(s Switch) bool { return chooses || s.Name == "role" && k.Role })
 	}
 	k.Moment = k.Moment || k.Settings && slices.ContainsFunc(running, func(n *node) bool { return n.Traits&hasSetClause != 0 })
-	if !k.Settings && !k.Role && !k.Moment && k.Among == nil {
+	if k.Functions = sortedOnce(k.Functions); len(k.Functions) == 0 {
 		return nil
 	}
 	return new(k.Kept)
@@ -134,7 +136,7 @@ func (k *keeping) compute(function *node) {
 	k.Settings = true
 	k.follow([]nodeID{function.ID}, func(n *node, f *facts) {
 		if u := k.catalog.unit(n.ID); n.ID.kind() == ofFunction && u != nil && u.node(u.ID.at(functionRest)) != nil {
-			k.Role = k.Role || u.node(u.ID.at(functionRest)).isGuarded()
+			k.noteFunction(u.node(u.ID.at(functionRest)))
 		}
 		k.Moment = k.Moment || readsRelation(f) || f.Flags&impure != 0 || len(f.Gets)+len(f.GetsOwn) > 0
 		k.read(n, f)
@@ -153,7 +155,8 @@ func (k *keeping) inline(function, rest *node, outer given) {
 	if f == nil || readsRelation(f) {
 		return
 	}
-	k.Settings, k.Role = k.Settings || f.Traits&FoldsSetting != 0, k.Role || rest.isGuarded()
+	k.Settings = k.Settings || f.Traits&FoldsSetting != 0
+	k.noteFunction(rest)
 	k.read(body, f)
 	for _, call := range slices.Concat(f.Applies, rest.Applies) {
 		if outer != givenNone { // any of its arguments may be one of those constants
@@ -163,8 +166,21 @@ func (k *keeping) inline(function, rest *node, outer given) {
 	}
 }
 
-// isGuarded reports whether the rest of a function is one that the planner may inline, and not for every role.
-func (n *node) isGuarded() bool { return n.Flags&inlinable != 0 && !n.OpenToAll }
+// noteFunction takes the rest of one. The right to execute it is not checked again once it is inlined.
+func (k *keeping) noteFunction(rest *node) {
+	k.Role = k.Role || rest.Flags&inlinable != 0 && !rest.OpenToAll
+	k.Functions = append(k.Functions, functionMark+k.catalog.unit(rest.ID).Name)
+}
+
+// functionMark is ahead of the name in each of Kept.Functions.
+const functionMark = "\x01"
+
+func (c *catalog) definitionsOf(name string) (m Meaning) {
+	for _, f := range c.named(name).functions {
+		m.Hash += c.unit(f.Node).Source
+	}
+	return m
+}
 
 func readsRelation(f *facts) bool {
 	return slices.ContainsFunc(f.Uses, func(id nodeID) bool { return id.kind() == ofRelation && id.slot() == actRead })

@@ -44,8 +44,13 @@ func (l *loader) noteStableC(function nodeID) {
 }
 
 // noteLibraryReads has the settings that only C code reads asked for, like those that stored code reads.
+// Code that may keep state in a setting whose name nobody knows pins its session.
 func (l *loader) noteLibraryReads(function nodeID, file string) {
 	l.withReach(file, func(reach imports.Reach) {
+		if reach.Keeps {
+			l.flag(function, opaque)
+			l.flag(function.at(functionImplied), opaque)
+		}
 		for _, name := range reach.Names {
 			l.node(function).Calls = append(l.node(function).Calls, storedCall{Name: "current_setting", Args: []string{name, "true"}})
 		}
@@ -125,7 +130,7 @@ func (l *loader) reachOf(ctx context.Context, conn *pgconn.PgConn, name string) 
 				l.reaches[file] = reach
 			}
 		}
-		all = imports.Reach{Sets: all.Sets || reach.Sets, Defines: all.Defines || reach.Defines, Names: slices.Concat(all.Names, reach.Names)}
+		all = imports.Reach{Sets: all.Sets || reach.Sets, Defines: all.Defines || reach.Defines, Keeps: all.Keeps || reach.Keeps, Names: slices.Concat(all.Names, reach.Names)}
 	}
 	return all, errors.Join(ctx.Err(), conn.Exec(ctx, "rollback to library; release library").Close())
 }

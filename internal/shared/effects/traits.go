@@ -112,7 +112,7 @@ func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 		if t.Kind == sqltext.String && strings.ContainsAny(s.Value(t), "."+sqltext.Hole) {
 			traits |= PlansByRole // it may be a regclass or the like that names a schema
 		}
-		if t.Kind == sqltext.String && readBySetting.MatchString(s.Value(t)) {
+		if t.Kind == sqltext.String && readBySetting.MatchString(ofPattern.ReplaceAllString(s.Value(t), " ")) {
 			traits |= FoldsSetting
 		}
 		if s.Is(t, queryWords...) && (!s.Is(t, "from") || !s.Is(previous, "distinct")) {

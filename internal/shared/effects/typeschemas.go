@@ -145,14 +145,16 @@ func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32,
 		}
 		schemas = append(schemas, d.schema)
 	}
+	var crossed []nodeID
 	w.follow(w.Uses, func(n *node, _ *facts) {
-		if n.switchesRole() {
+		if crossed = w.appendInOtherSchemas(crossed, n); n.switchesRole() {
 			name := w.catalog.unit(n.ID).Name
 			switching[name] = append(switching[name], n)
 		}
 		lists.addCaller(n)
 		lists.namesakes = lists.namesakes || n.interpreted() && len(w.catalog.named(w.catalog.unit(n.ID).Name).functions) > 1
 	})
+	lists.doorless = w.calledBy(crossed)
 	lists.add(w.declaredBeneath(slices.Clone(own), w.Uses), 0)
 	lists.add(w.declaredUnderAnyRole(setsRole), anyRole)
 	// Functions of one name are followed together, or a copy for each tenant would take quadratic time.
@@ -173,11 +175,37 @@ func (w *walker) typeSchemas(own []declaredIn, setsRole bool) (schemas []uint32,
 	return slices.Clone(slices.Compact(schemas)), lists.finish()
 }
 
+// appendInOtherSchemas appends the relations and types that one leads to, as a view or a partitioned table does, with no right to their schema.
+func (w *walker) appendInOtherSchemas(ids []nodeID, n *node) []nodeID {
+	for _, id := range n.Uses {
+		if n.ID.kind() <= ofType && id.kind() <= ofType && w.catalog.schemaOf(id.unit()) != w.catalog.schemaOf(n.ID.unit()) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// calledBy returns the OIDs of the functions that those set off, with no name that a role must be able to find.
+func (w *walker) calledBy(objects []nodeID) map[uint32]bool {
+	functions := map[uint32]bool{}
+	w.reach(objects, func(n *node) ([]nodeID, bool) {
+		if n.ID.kind() == ofFunction {
+			functions[uint32(n.ID.key())] = true
+		}
+		if n.ID.kind() == ofBody {
+			return nil, true
+		}
+		return n.Uses, true
+	})
+	return functions
+}
+
 // rightLists builds a TypeRights. Each role of a group may need each of its schemas.
 type rightLists struct {
 	catalog   *catalog
 	namesakes bool              // some of the functions have them
 	home      map[string]uint32 // the schema of each type's name; zero if it has several
+	doorless  map[uint32]bool   // the functions that a role may reach whatever schemas it can use
 
 	groups  uint32
 	columns [9][]string
@@ -197,7 +225,7 @@ func (l *rightLists) add(declared []declaredIn, as ...nodeID) {
 	seen := map[[2]uint32]bool{}
 	for _, d := range declared {
 		// With a function and a type in each tenant's schema, a role runs only the copies that it can reach.
-		if !l.namesakes || l.home[d.name] != 0 {
+		if !l.namesakes || l.home[d.name] != 0 || l.doorless[d.function] {
 			d.function = 0
 		}
 		if key := [2]uint32{d.schema, d.function}; !seen[key] {

@@ -12,6 +12,9 @@ var (
 	// Modules lists, between spaces, the prefixes of the settings that the backend's libraries have defined.
 	Modules = Qualified(`select @string_agg(distinct @split_part(name, '.', 1), ' ') from @pg_show_all_settings() where name operator(@~~) '%.%'`)
 
+	// ModulesAndFiles adds the names of their files, which a server tells from PostgreSQL 18.
+	ModulesAndFiles = Qualified(`select @concat_ws(' ', (` + Modules + `), (select @string_agg(file_name, ' ') from @pg_get_loaded_modules()))`)
+
 	// Channels lists in hex, between spaces, those on which the backend listens.
 	Channels = Qualified(`select @string_agg(@encode(@convert_to(name, @pg_client_encoding()), 'hex'), ' ') from @pg_listening_channels() name`)
 )

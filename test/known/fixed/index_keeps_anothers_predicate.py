@@ -3,7 +3,7 @@
 Steps: a unique index covers the rows of the session's tenant, through a function that is labelled IMMUTABLE. A domain's check calls a function
 that reads a constant by the time zone, and another one that only one role may execute. For each, one session uses it, and then a second that
 differs does so in a block that has already written. Last, sessions in several zones and paths use an ordinary wrapper in an index and a domain.
-Expected: the second session gets what it gets directly, and no 40001. The ordinary sessions cost no backend.
+Expected: the second session gets what it gets directly, and no 40001. The ordinary sessions cost no backend, and two zones keep one each.
 Cause: a backend plans those expressions once, and no DISCARD clears them.
 """
 
@@ -20,7 +20,7 @@ SCHEMA = [
     "REVOKE EXECUTE ON FUNCTION is_small FROM PUBLIC; GRANT EXECUTE ON FUNCTION is_small TO trusted",
     "CREATE FUNCTION trimmed(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT reverse(btrim($1))'",
     "CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(public.trimmed($1))'",
-    "CREATE FUNCTION filled(text) RETURNS bool LANGUAGE sql AS $$ SELECT plain($1) <> '' $$",
+    "CREATE FUNCTION filled(text) RETURNS bool LANGUAGE sql AS $$ SELECT plain($1) ~ '^[a-z0-9]{1,9}$' $$",
     "CREATE DOMAIN word AS text CHECK (filled(VALUE)); CREATE TABLE words (w word); CREATE INDEX ON words (plain(w))",
     *[f"CREATE SCHEMA t{n}; CREATE TABLE t{n}.own (n int)" for n in range(4)],
 ]
@@ -51,6 +51,10 @@ def steps(db):
         session.execute("INSERT INTO words VALUES ('a')")
     opened = value(server, logins) - before
     assert opened < 50, f"200 ordinary inserts took {opened} logins"
+    for session in sessions[:2] * 100:
+        session.execute("INSERT INTO public.visits VALUES (now())")
+    opened = value(server, logins) - before - opened
+    assert opened < 50, f"200 inserts in two zones took {opened} logins"
 
 
 case(steps, direct=True)

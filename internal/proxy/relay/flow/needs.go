@@ -7,6 +7,7 @@ type Needs struct {
 	NoTemp  bool     // it must have had no temporary table, which fixes temp_buffers
 	Path    bool     // it must have compiled no function whose types another search path chose
 	NoPath  bool     // nor any whose types a search path did, since the transaction changes its own
+	Kept    bool     // nor have planned a domain's check or an index for a session that differs
 	Modules bool     // it has started over to load a module first
 	Spare   bool     // Unset is only a precaution, and not worth a login that fails
 

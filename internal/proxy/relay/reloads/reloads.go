@@ -32,6 +32,7 @@ type Period struct {
 type loadTime struct {
 	latest  int64
 	askAt   time.Duration
+	heedAt  time.Duration      // the same, for Due
 	discard *session.Statement // the plans, if it has been loaded since
 }
 
@@ -98,19 +99,27 @@ type Heeded []uint32
 
 // Due identifies a run of the statements on a node, and reports whether it must heed a reload. On a connection of its own a session would make
 // its code's plans at its first run of a shape, and then keep them. Any later run may be the first to take some branch, so code that can fold a setting is asked at each.
-// Code that has only bare expressions and folds nothing, as most triggers do, has the same plans under any settings.
-func (h Heeded) Due(node string, shape uint64, stmts []effects.Statement) (run uint32, due bool) {
+// Code with only bare expressions, as most triggers have, shows no sign of holding a setting. Its question is left out if the node has just been asked another.
+func (h *Heeded) Due(of *Reloads, node string, shape uint64, stmts []effects.Statement, now time.Duration) (run uint32, due bool) {
 	const mayHoldSetting = effects.FoldsSetting | effects.PlansQuery | effects.Unread | effects.PlansByZone | effects.PlansByMoment | effects.PlansSwitched
-	if !slices.ContainsFunc(stmts, func(st effects.Statement) bool {
-		return st.RunsCode && st.Kind != effects.Prepare && !effects.IsBare(&st) &&
-			(st.Traits&mayHoldSetting != 0 || st.Kind != effects.Plain || st.Unseen || st.Flags&effects.Opaque != 0)
-	}) {
-		return 0, false
+	runs, showsSign, folds := false, false, false
+	for i := range stmts {
+		if st := &stmts[i]; st.RunsCode && st.Kind != effects.Prepare && !effects.IsBare(st) {
+			runs, folds = true, folds || st.Traits&effects.FoldsSetting != 0
+			showsSign = showsSign || st.Traits&mayHoldSetting != 0 || st.Kind != effects.Plain || st.Unseen || st.Flags&effects.Opaque != 0
+		}
 	}
 	run = uint32(session.HashPair(node, "") + shape)
-	folds := slices.ContainsFunc(stmts, func(st effects.Statement) bool { return st.RunsCode && st.Traits&effects.FoldsSetting != 0 })
-	_, has := slices.BinarySearch(h, run)
-	return run, !has || folds
+	if _, has := slices.BinarySearch(*h, run); !runs || has && !folds {
+		return 0, false
+	}
+	asked := of.of(node)
+	if !showsSign && now < asked.heedAt {
+		h.Add(run)
+		return 0, false
+	}
+	asked.heedAt = now + loadTimeEvery
+	return run, true
 }
 
 // Add follows the answer to such a run's question.

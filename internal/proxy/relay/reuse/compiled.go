@@ -77,7 +77,16 @@ func (r *Request) choiceBy(matters func(name string) bool, values string, stmts 
 }
 
 func (r *Request) pathForTypes(stmts []effects.Statement) uint64 {
-	return r.choiceBy(outline.IsPath, r.Standing("search_path"), stmts)
+	return r.choiceByPath(r.Standing("search_path"), stmts)
+}
+
+// choiceByPath identifies what the session's search path finds. A reload may change the server's.
+func (r *Request) choiceByPath(found string, stmts []effects.Statement) uint64 {
+	hash := r.choiceBy(outline.IsPath, found, stmts)
+	if hash != UnknownChoice && r.Server.Path() == "" {
+		return uint64(r.Server.Configured("search_path")) | 2
+	}
+	return hash
 }
 
 func (r *Request) roleForTypes(stmts []effects.Statement) uint64 {
@@ -96,11 +105,8 @@ func (r *Request) roleChooses(names []string) bool {
 // suits reports whether the session may run the functions that the backend has compiled.
 // One that is about to be pinned shares nobody's, since it may yet change its path and could not move then.
 func (c *compiled) suits(r *Request, stmts []effects.Statement) bool {
-	return c.path.IsFreeFor(r.User) || !r.aboutToPin(stmts) && c.path.is(r.pathForTypes(stmts)) && (c.role.hash == 0 || c.role.is(r.roleForTypes(stmts)))
-}
-
-func (r *Request) aboutToPin(stmts []effects.Statement) bool {
-	return effects.AnyOf(stmts, effects.Acquires|effects.Opaque) && r.Source.Movable()
+	pins := effects.AnyOf(stmts, effects.Acquires|effects.Opaque) && r.Source.Movable()
+	return c.path.IsFreeFor(r.User) || !pins && c.path.is(r.pathForTypes(stmts)) && (c.role.hash == 0 || c.role.is(r.roleForTypes(stmts)))
 }
 
 // isCurrent reports whether the types that other sessions have left in the backend's functions are good for this one.
@@ -125,9 +131,7 @@ func (c *compiled) isCurrent(r *Request) bool {
 func (c *compiled) hasOthersTypes(u *User) bool { return len(c.meanings) > 0 && c.declarer != u }
 
 // IsFreeFor reports whether no other session has left the backend a compiled function or a kept expression.
-func (c *compiled) IsFreeFor(u *User) bool {
-	return c.dialect.IsFreeFor(u) && !c.hasOthersTypes(u) && c.kept.isFreeFor(u)
-}
+func (c *compiled) IsFreeFor(u *User) bool { return c.dialect.IsFreeFor(u) && !c.hasOthersTypes(u) }
 
 // retyping is how a migration began that has had to be refused. Its tool will most likely try again, in a new session.
 type retyping struct {
@@ -202,21 +206,24 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 	for i := range stmts {
 		st := &stmts[i]
 		if body := r.Executes(st); body != nil {
-			compiles, runsCode, declares = compiles || body[0].Compiles, runsCode || body[0].RunsCode, append(declares, body[0].Declares...)
+			compiles, runsCode, declares = compiles || body[0].Compiles, runsCode || body[0].RunsCode, appendMeant(declares, &body[0])
 		}
-		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, append(declares, st.Declares...)
+		compiles, runsCode, declares = compiles || st.Compiles, runsCode || st.RunsCode, appendMeant(declares, st)
 	}
 	switches := runsCode && r.switchesUnseen(stmts, declares)
 	if c.noteRetyped(r, stmts); !r.Started && r.Query != nil {
 		c.opener = r.Query.Shape
 	}
 	onlySets := !r.Block && len(stmts) > 0 && stmts[0].Assigns && stmts[len(stmts)-1].Assigns // it may be about to change its dialect
+	misled := c.kept.misleads(r, stmts) || foresees && !onlySets && c.kept.mayMislead(r, stmts)
 	switch {
 	case (foresees || len(declares) > 0) && !c.isCurrent(r):
 		b.Taint()
 		r.User.compilesAnew = true
+	case misled && !r.Needs.Kept && r.Source.Movable():
+		more.Kept = true
 	case c.mustRetype(r, stmts), compiles && c.suits(r, stmts) && c.findsOthers(r, stmts), foresees && switches && !c.IsFreeFor(r.User) && r.Source.Movable(),
-		switches && b.meetsOthersCode(r, stmts), c.kept.misleads(r, stmts), foresees && !onlySets && c.kept.mayMislead(r, stmts),
+		switches && b.meetsOthersCode(r, stmts), misled,
 		(foresees && !onlySets || runsCode) && !c.speaks(r), r.User.compilesAnew && foresees && !c.IsFreeFor(r.User):
 		r.User.compilesAnew = true
 	case foresees && b.wouldLikeFresh(r, stmts):
@@ -238,7 +245,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 				b.MakePrivate()
 			}
 		}
-		r.User.compilesAnew = r.User.compilesAnew && !foresees && (r.Started || !runsCode && !r.keeps(stmts))
+		r.User.compilesAnew = r.User.compilesAnew && !foresees && (r.Started || !runsCode && len(declares) == 0)
 		return flow.Step{}
 	case !r.Source.Movable():
 		b.Taint()
@@ -257,6 +264,14 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 		r.DB.retyping = retyping{c.opener, r.Now + 10*time.Minute}
 	}
 	return flow.RefuseWith(errCompiledForAnother)
+}
+
+// appendMeant appends the names whose meanings a statement may leave on the backend for good.
+func appendMeant(names []string, st *effects.Statement) []string {
+	if st.Kept != nil {
+		names = append(names, st.Kept.Functions...)
+	}
+	return append(names, st.Declares...)
 }
 
 // switchesUnseen reports whether statements may compile a function under a dialect or a role that is theirs alone, and that no choice records.

@@ -27,7 +27,7 @@ type Needs struct {
 
 // Picky reports whether a backend can fail them for good.
 func (n *Needs) Picky() bool {
-	return len(n.Unset) > 0 || n.NoTemp || n.NoTempSchema || n.Path || n.NoPath
+	return len(n.Unset) > 0 || n.NoTemp || n.NoTempSchema || n.Path || n.NoPath || n.Kept
 }
 
 // Require adds to the needs of the transaction's later attempts.
@@ -38,6 +38,7 @@ func (r *Request) Require(more flow.Needs) {
 	}
 	n.Unset, n.NoTemp, n.Modules = outline.SortedUnion(n.Unset, more.Unset), n.NoTemp || more.NoTemp, n.Modules || more.Modules
 	n.Path, n.NoPath, n.NoTempSchema = n.Path || more.Path, n.NoPath || more.NoPath, n.NoTempSchema || more.NoTempSchema
+	n.Kept = n.Kept || more.Kept
 }
 
 // Sought follows a transaction that has had to move for a backend which lacks some names.
@@ -62,6 +63,7 @@ func (b *Backend) Fit(r *Request, o Offer) Fitness {
 		return Use
 	case b.Private() && !o.Last, n.NoTemp && b.usedTemp, r.SeeksFresh() && !b.compiled.IsFreeFor(u),
 		b.temp.showsTo(r), n.Path && !b.compiled.suits(r, nil), n.NoPath && !b.compiled.path.IsFreeFor(u),
+		n.Kept && b.compiled.kept.mayMislead(r, nil),
 		slices.ContainsFunc(n.Unset, b.Knows) && (!n.Spare || !r.Server.LoginFailed(o.Replica)):
 		return Replace
 	case b.soiledBy != nil && b.soiledBy != u:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"holdfast/internal/proxy/relay/outline"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/effects"
 	"holdfast/internal/shared/probe"
@@ -56,13 +55,6 @@ func (r *Request) holds(stmts []effects.Statement) iter.Seq2[string, hold] {
 	}
 }
 
-func (r *Request) keeps(stmts []effects.Statement) bool {
-	for range r.holds(stmts) {
-		return true
-	}
-	return false
-}
-
 // shapesValues reports whether a setting decides how a constant is read or shown. An empty name stands for any.
 func shapesValues(name string) bool {
 	return name == "" || slices.Contains(probe.StoringSettings, name) &&
@@ -75,12 +67,9 @@ func (r *Request) valueOf(h hold, stmts []effects.Statement) uint64 {
 	case h.among != nil:
 		path := r.Server.Path()
 		found, byRole := r.Analyzer.FindsAmong(h.among, path)
-		hash, role := r.choiceBy(outline.IsPath, found, stmts), uint64(2)
+		hash, role := r.choiceByPath(found, stmts), uint64(2)
 		if byRole || path == "" {
 			role = r.roleForTypes(stmts)
-		}
-		if path == "" && hash != UnknownChoice {
-			hash = uint64(r.Server.Configured("search_path"))
 		}
 		if hash == UnknownChoice || role == UnknownChoice {
 			return UnknownChoice
@@ -117,23 +106,13 @@ func (k kept) misleads(r *Request, stmts []effects.Statement) bool {
 }
 
 // mayMislead reports whether any statement of the transaction that these begin could, when it may be too late to move.
-// A session that is about to be pinned may go on to change anything.
 func (k kept) mayMislead(r *Request, stmts []effects.Statement) bool {
 	for _, choice := range k {
-		if choice.misleads(r, stmts) || !choice.IsFreeFor(r.User) && r.aboutToPin(stmts) {
+		if choice.misleads(r, stmts) {
 			return true
 		}
 	}
 	return false
-}
-
-func (k kept) isFreeFor(u *User) bool {
-	for _, choice := range k {
-		if !choice.IsFreeFor(u) {
-			return false
-		}
-	}
-	return true
 }
 
 func (k *kept) note(r *Request, stmts []effects.Statement) {

@@ -1,7 +1,7 @@
 // Package textwatch finds out whether hidden text in dynamic SQL has set the seed of random(), or has loaded a library.
 //
-// No SQL shows a backend's seed or its libraries. So the backend gets a seed of the proxy's ahead of hidden text. Behind it, a sample
-// of random() must follow from that seed, and no prefix of settings may be new but for the database's own modules. Otherwise the session is pinned.
+// No SQL shows a backend's seed, or before PostgreSQL 18 its libraries. So the backend gets a seed of the proxy's ahead of hidden text. Behind it, a sample
+// of random() must follow from that seed, and no prefix of settings or file of a library may be new but for the database's own modules. Otherwise the session is pinned.
 // The sample has then drawn on the session's seed, which is given back before anything else runs.
 package textwatch
 
@@ -25,11 +25,19 @@ import (
 )
 
 var (
-	sqlSow     = session.Own(probe.Sow, exchange.OIDText)
-	sqlSample  = session.Own(probe.Sample)
-	sqlDraw    = session.Own(probe.Draw, exchange.OIDInt8)
-	sqlModules = session.Own(probe.Modules)
+	sqlSow    = session.Own(probe.Sow, exchange.OIDText)
+	sqlSample = session.Own(probe.Sample)
+	sqlDraw   = session.Own(probe.Draw, exchange.OIDInt8)
+
+	sqlPrefixes, sqlPrefixesAndFiles = session.Own(probe.Modules), session.Own(probe.ModulesAndFiles)
 )
+
+func sqlModules(a *effects.Analyzer) *session.Statement {
+	if a.ListsLibraries() {
+		return sqlPrefixesAndFiles
+	}
+	return sqlPrefixes
+}
 
 // Watch is what an attempt knows of that.
 type Watch struct {
@@ -54,8 +62,8 @@ type Baseline struct {
 
 // A Plan is what goes ahead of hidden text.
 type Plan struct {
-	Modules []uint32 // a function of each library that the backend must load first
-	lists   bool
+	Modules []uint32           // a function of each library that the backend must load first
+	lists   *session.Statement // nil if the baseline is known
 }
 
 // Ahead comes before statements that may run hidden text, or with none before the deferred triggers.
@@ -75,7 +83,7 @@ func (t *Watch) Ahead(c *custom.Scope, base *Baseline, stmts []effects.Statement
 	unknown := c.Backend.UnknownModules(a)
 	lists := !unchecked && a.ListsSettings() && (len(unknown) > 0 || base.asOf != a.Version() || c.Flags&effects.Schema != 0)
 	if lists {
-		p = Plan{unknown, true}
+		p = Plan{unknown, sqlModules(a)}
 	}
 	return p, true
 }
@@ -96,8 +104,8 @@ func followsSeed(c *custom.Scope) bool {
 
 // Send carries a plan out, once its modules have been sent.
 func (t *Watch) Send(to setbatch.Sender, base *Baseline, p Plan, role exchange.Role) {
-	if p.lists {
-		to.Ask(sqlModules, role, exchange.ModulesBeforeText, "")
+	if p.lists != nil {
+		to.Ask(p.lists, role, exchange.ModulesBeforeText, "")
 	}
 	if !t.sown && !t.sowing {
 		next := base.seeds.Next()
@@ -127,7 +135,7 @@ func (t *Watch) Ask(c *custom.Scope, role exchange.Role, ending bool) bool {
 	case !t.offered, c.Flags&effects.Opaque != 0, !c.Analyzer.ListsSettings():
 		c.Doubts.LoseTrack()
 	default:
-		c.Sender.Ask(sqlModules, role, exchange.ModulesAfterText, "")
+		c.Sender.Ask(sqlModules(c.Analyzer), role, exchange.ModulesAfterText, "")
 		c.Sender.Ask(sqlSample, role, exchange.SeedSampled, "")
 		return true
 	}

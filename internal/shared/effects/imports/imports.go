@@ -16,6 +16,7 @@ type Reach struct {
 	Sets    bool     // change a setting or the seed, itself or through code that it chooses as it runs
 	Defines bool     // define settings of its own
 	Names   []string // if it defines none, the custom settings that it may read by a constant name
+	Keeps   bool     // if it defines none, change and read settings by names that it computes
 }
 
 // Any is the reach of a library that cannot be read.
@@ -42,6 +43,7 @@ var (
 	runtimes = oneOf(`(?:lib(?:c|m|dl|rt|pthread|gcc_s|stdc\+\+)|libc\.musl-\w+|ld-[\w-]+)\.so[.\d]*`)
 
 	customName = oneOf(`[A-Za-z_]\w*(?:\.[A-Za-z_]\w*)+`)
+	partOfName = oneOf(`[\w%]+\.(?:[\w.]*%[\w.%]+|[\w.]*\.)? %\w+\.[\w.]+`)
 	sourceFile = oneOf(`.*\.(?:[chly]|cc|[ch]pp)`)
 )
 
@@ -71,11 +73,14 @@ func Read(file io.ReaderAt) (Reach, error) {
 		if err != nil {
 			return Any, err
 		}
+		computes := false
 		for text := range bytes.SplitSeq(data, []byte{0}) {
 			if customName.Match(text) && !sourceFile.Match(text) {
 				reach.Names = append(reach.Names, strings.ToLower(string(text)))
 			}
+			computes = computes || partOfName.Match(text)
 		}
+		reach.Keeps = takes(setters) && (computes || reach.Names == nil)
 	}
 	return reach, nil
 }

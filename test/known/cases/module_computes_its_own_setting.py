@@ -1,6 +1,6 @@
-"""A session keeps a custom setting whose name only C code computes, or gets an error.
+"""A session keeps a custom setting whose name only a module's C code computes, or gets an error.
 
-Steps: a trigger of an unknown library makes a setting that only a C function reads. Both compute its name. The session fires it, and changes backends.
+Steps: a trigger of an unknown library makes a setting that only a C function reads. Both compute its name, and the library defines a setting of its own too. The session fires it, and changes backends.
 Expected: the setting, as directly.
 Today: no setting.
 Cause: such code is trusted to keep no state that only it can see (docs/effects.md, Limits).
@@ -16,6 +16,8 @@ SOURCE = r"""
 #include "utils/builtins.h"
 #include "utils/guc.h"
 PG_MODULE_MAGIC;
+static bool verbose;
+void _PG_init(void) { DefineCustomBoolVariable("module.verbose", "", NULL, &verbose, false, PGC_USERSET, 0, NULL, NULL, NULL); }
 PG_FUNCTION_INFO_V1(keep);
 PG_FUNCTION_INFO_V1(kept);
 Datum keep(PG_FUNCTION_ARGS) { SetConfigOption(psprintf("mine.key%d", 7), "yes", PGC_USERSET, PGC_S_SESSION); return (Datum) 0; }

@@ -2,8 +2,8 @@
 
 Steps: a function splices a row's text, which loads pg_overexplain. That has no settings. The session changes backends, and uses its option of EXPLAIN.
 Expected: a plan, as directly.
-Today: the option is unknown. A library that only has hooks would be lost silently.
-Cause: a library shows only by its settings (docs/effects.md, Limits).
+Before: the option is unknown. A library that only has hooks would be lost silently.
+Cause: a library was looked for only by its settings.
 """
 
 from lib import ask, begin_write, case, failed, need_version, refused
