@@ -13,6 +13,9 @@ Cases: `migration_never_commits`, `set_clause_fails_block`, `pinned_session_runs
 
 **Cost.** Eight bytes for each column in the catalog that proxies are sent. Up to four logins a second, for each proxy and database, for sessions that a lock or a cursor pins, and one for each session's first lock where such types are in use, since a job queue would otherwise take every turn from a migration (`migration_beside_job_locks`). One that could not be given such a backend gets 40001 from those functions until it connects again.
 
-**Not covered.** A call in [the 0.1 s](direct-ddl-is-known-late.md) after a direct connection has changed the type, or one that waits for that change's lock, can still have the old one. So can a first call after `CREATE TABLE IF NOT EXISTS` has made a namesake in the same transaction.
+**A call that had waited for the change's lock** still stored 1 for 1.25 (`old_type_behind_a_lock`). It was found by reading, and then reproduced. The types were compared only before a statement was sent.
+They are now compared again when its check shows a change. So a transaction that runs another's compiled `%TYPE` has its check ahead of its commit, which can cost a round trip, and then runs again or gets 40001.
+
+**Not covered.** The old type can still be had by a first call after `CREATE TABLE IF NOT EXISTS` has made a namesake in the same transaction.
 
 **Test.** `TestASessionThatCannotMoveIsNotGivenAnOldType`, `TestASessionThatFollowsAnotherOnItsBackend`, and the scripts "function's type, and ..." of `TestASessionHasWhatItWouldHaveOnAConnectionOfItsOwn`, in `test/protocol`.

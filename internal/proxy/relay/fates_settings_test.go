@@ -10,7 +10,7 @@ var settingsFates = []fated{
 	{safelyLost, "User: hasTempSchema saysTempFirst", "it is shown none, as on any other backend; a temporary object is a pin"},
 	{safelyLost, "User: compilesAnew", "it speaks of backends that are gone"},
 	{safelyLost, "User: pinnedBefore", "it chooses among ways that are all right"},
-	{safelyLost, "User: leftTraces", "no backend outlives the worker"},
+	{safelyLost, "User: leftTraces borrowsTypes", "no backend outlives the worker"},
 	{safelyLost, "Doubts: foreseen hiding; Restoration: queried early putOff putOffAt; restoration: used fetchedEarly; Attempt: borrower unreported owesHash denied", "they steer a run that is over"},
 	{safelyLost, `Doubts: marked undone others asked fresh running foreign unnamed unnamedUnread unlisted altered spelt searched madeDeferrable; freeText: ran unasked; Attempt: triggersMaySet cursorsMaySet;
 		Doubts: readsComputed; madeSoFar: unasked asking; Watch: owed lasting seeds unsampled installs offered sowing sown generator restore`, "they choose what is read back; as in a failover, flags and delta say what may have changed"},

@@ -222,12 +222,12 @@ func (r *Relay) wakeRejudging() {
 // misjudged acts on a text that may have done what is says. It reports whether the attempt goes on.
 func (s *Session) misjudged(was judgement.Relied, is *effects.Query) bool {
 	w, b := s.w, s.backend
-	more := judgement.MoreThan(was.Query(), is)
-	if len(more) == 0 {
+	more, misled := judgement.MoreThan(was.Query(), is), is.Declares() && b.reuse.HasMisled(s.needing())
+	if len(more) == 0 && !misled {
 		return true
 	}
 	found := judgement.Finding{
-		Leaves: judgement.Leaves(more), Lacked: was.Fresh() && s.lacksSettings(more),
+		Leaves: judgement.Leaves(more), Lacked: misled || was.Fresh() && s.lacksSettings(more),
 		Harmless: w.plan.Read() && (w.replica || effects.ProvenReads(more)),
 		Movable:  s.movable() && repeats(is),
 	}

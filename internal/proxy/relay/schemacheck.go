@@ -187,8 +187,12 @@ func (b *Backend) arm() {
 	}
 }
 
-// differsInSettings reports whether a statement could tell the backend's custom settings from the session's.
+// differsInSettings reports whether a statement could tell the backend's custom settings from the session's,
+// or its compiled types from those that the session would have got. Then no commit may precede the check.
 func (s *Session) differsInSettings() bool {
+	if s.user.BorrowsTypes() {
+		return true
+	}
 	b, eager := s.backend, s.eagerSettings()
 	for name, value := range s.settings.Unlike(&b.settings) {
 		if !eager.Has(name) && !s.w.delta.Settled(name) && (value != session.Blank || !b.reuse.Defines(name)) {

@@ -92,6 +92,9 @@ func (c *catalog) collations() Meaning {
 // columnOf returns the name of a column among Statement.Declares and Retypes.
 func columnOf(table, column string) string { return table + columnSeparator + column }
 
+// IsColumn reports whether one of Statement.Declares is such a name.
+func IsColumn(declared string) bool { return strings.Contains(declared, columnSeparator) }
+
 const shortHashSize = 3
 
 func shortHash(text string) []byte {

@@ -63,7 +63,7 @@ func Leaves(more []effects.Statement) bool {
 type Finding struct {
 	Leaves    bool
 	Harmless  bool // it has only read
-	Lacked    bool // it may have read a setting that its backend lacked
+	Lacked    bool // it may have read a setting that its backend lacked, or have had a variable with an old type
 	Movable   bool // the transaction can run again
 	Committed bool // or may have
 	Marked    bool // with a marker
@@ -97,10 +97,10 @@ func (f *Finding) Remedy() (Remedy, *wire.Error) {
 
 // ErrChanged is for a transaction that cannot run again, and has not committed.
 var ErrChanged = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeSerialization, "could not serialize access due to a concurrent change of the schema")),
-	"A statement may have run a new definition without a custom setting that it reads. The transaction did not commit.", "Run the transaction again.")
+	"A statement may have run a new definition without a custom setting that it reads, or a function with a column's old type. The transaction did not commit.", "Run the transaction again.")
 
 var errCommittedWithout = failure.Explained(failure.Because(replay.SchemaChanged, failure.New(failure.CodeOutcomeUnknown, "the statement met a concurrent change of the schema")),
-	"It may have run a new definition without a custom setting that it reads, and may have committed what that wrote.", failure.CheckBeforeRetry)
+	"It may have run a new definition without a custom setting that it reads, or a function with a column's old type, and may have committed what that wrote.", failure.CheckBeforeRetry)
 
 // Suspect notes a setting that a statement may have made, if it ran a new definition.
 func (j *Attempt) Suspect(name string) { j.suspects = append(j.suspects, name) }

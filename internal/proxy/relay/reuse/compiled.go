@@ -128,6 +128,14 @@ func (c *compiled) isCurrent(r *Request) bool {
 	return !c.outdated
 }
 
+// BorrowsTypes reports whether a change that its transaction has met could show it to have run with an old type.
+func (u *User) BorrowsTypes() bool { return u.borrowsTypes }
+
+// HasMisled reports whether one has, as when a statement has waited for that change's lock. Its own changes were foreseen.
+func (b *Backend) HasMisled(r *Request) bool {
+	return r.User.borrowsTypes && r.Flags&effects.Schema == 0 && !b.compiled.isCurrent(r)
+}
+
 func (c *compiled) hasOthersTypes(u *User) bool { return len(c.meanings) > 0 && c.declarer != u }
 
 // IsFreeFor reports whether no other session has left the backend a compiled function or a kept expression.
@@ -229,6 +237,7 @@ func (b *Backend) CheckCompiled(r *Request, stmts []effects.Statement) flow.Step
 	case foresees && b.wouldLikeFresh(r, stmts):
 		r.Needs.likesFresh = true
 	case !foresees && !compiles || c.suits(r, stmts):
+		r.User.borrowsTypes = r.User.borrowsTypes && r.Started || c.hasOthersTypes(r.User) && slices.ContainsFunc(declares, effects.IsColumn)
 		c.kept.note(r, stmts)
 		if c.noteDeclared(r, declares); compiles {
 			c.noteFound(r, stmts)

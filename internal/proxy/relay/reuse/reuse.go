@@ -77,6 +77,7 @@ type User struct {
 	saysTempFirst bool // its last transaction to make a temporary object began with that
 	compilesAnew  bool // its next transaction takes no function that another session has compiled
 	pinnedBefore  bool // see wouldLikeFresh
+	borrowsTypes  bool // its transaction may run code to which another session has given the type of a column
 	leftTraces    bool // a backend may have its plans, or be soiled by it
 }
 
