@@ -2,13 +2,14 @@ package generated
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"holdfast/internal/shared/sqltext"
 )
 
 const (
@@ -68,46 +69,9 @@ func showsTime(rows []byte, t time.Time) bool {
 	return bytes.Contains(rows, encoded) || bytes.Contains(rows, t.UTC().AppendFormat(nil, ":05.999999"))
 }
 
-// The input of a time may be a word that stands for the transaction's. It may be within an array, a range, a row or JSON.
-const timeWord = `[^a-z]*\b(now|today|tomorrow|yesterday)\b([^a-z]*\b(at|[ap]m|[a-z]{1,4}t|utc|z|zulu|allballs|[a-z]+/[a-z_/]+)\b)*[^a-z]*`
-
-var (
-	escape  = regexp.MustCompile(`\\+u00[0-7][[:xdigit:]]`)
-	blank   = regexp.MustCompile(`\\+[nrtf]`)
-	quoting = regexp.MustCompile(`[\\"]`)
-	hasTime = regexp.MustCompile(`(?is)^` + timeWord + `$|^\s*[\[({](.*[\[({,"])?` + timeWord + `[\])},"]`)
-)
-
-// MayBeRelativeTime reports whether a short value may be one of those. It is quick enough for a first run.
-func MayBeRelativeTime(value []byte) bool {
-	const longest = 256
-	return len(value) <= longest && bytes.ContainsAny(value, "wyWY") && hasTime.Match(value)
-}
-
-// bindsTime reports whether a parameter may be one of those.
-func bindsTime(bind []byte) bool { return slices.ContainsFunc(decodeBind(bind).Parameters, spellsTime) }
-
-// spellsTime is hasTime for a value in either format, however the rows, arrays and JSON in it are quoted and escaped.
-func spellsTime(data []byte) bool {
-	if bytes.Contains(data, []byte(`\`)) {
-		data = escape.ReplaceAllFunc(data, func(e []byte) []byte {
-			n, _ := strconv.ParseUint(string(e[len(e)-2:]), 16, 8)
-			return []byte{byte(n)}
-		})
-	}
-	if !bytes.ContainsAny(data, "wyWY") {
-		return false
-	}
-	spells := func(text []byte) bool {
-		return hasTime.Match(text) || bytes.ContainsAny(text, `\"`) && (hasTime.Match(blank.ReplaceAll(text, []byte(" "))) || hasTime.Match(quoting.ReplaceAll(text, nil)))
-	}
-	// In the binary formats a length comes before each text. It begins with zeros, and its last byte may look like a letter.
-	for part := range bytes.FieldsFuncSeq(data, func(c rune) bool { return c < '\t' }) {
-		if spells(part) || len(part) < len(data) && len(part) > '\t' && spells(part[1:]) {
-			return true
-		}
-	}
-	return false
+// bindsTime reports whether a parameter may stand for the transaction's time.
+func bindsTime(bind []byte) bool {
+	return slices.ContainsFunc(decodeBind(bind).Parameters, sqltext.MayBeNow)
 }
 
 // blankProse empties the constants that are assigned or compared and are no time. To the analysis, any with the word "now" may be.
@@ -119,7 +83,7 @@ func blankProse(tree *pg.Node) {
 		}
 	}
 	for c := range find[*pg.A_Const](tree) {
-		if text := c.GetSval(); text != nil && !spared[c] && !spellsTime([]byte(text.Sval)) {
+		if text := c.GetSval(); text != nil && !spared[c] && !sqltext.MayBeNow([]byte(text.Sval)) {
 			text.Sval = ""
 		}
 	}

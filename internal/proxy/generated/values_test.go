@@ -175,19 +175,6 @@ func TestNothingIsKeptUntilItSeemsToHaveBeenSeen(t *testing.T) {
 	x.want(0, "'7'")
 }
 
-func TestWordsForTheTime(t *testing.T) {
-	for text, want := range map[string]bool{
-		"now": true, " NOW() ": true, "today 10:00 UTC": true, "[2020-01-01,now)": true, `{"at": "tomorrow"}`: true,
-		"now is the time": false, "Well, now, that is news": false, "snow": false, `{"title": "buy it now"}`: false,
-		`{"(1,\"now\")"}`: true, `(1,n"o"\w)`: true, `{"at": "\u006eow"}`: true, `{"at": "\tnow"}`: true, "\x01{\"at\": \"now\"}": true,
-		"\x00\x00\x00\x01a\x00\x00\x00\x03now": true, "\x00\x00\x00\x41(1,now" + strings.Repeat(" ", 58) + ")": true, "\x00\x00\x00\x04snow": false,
-	} {
-		if spellsTime([]byte(text)) != want {
-			t.Errorf("%q: want %v", text, want)
-		}
-	}
-}
-
 // FuzzMake looks for a panic, which would end a session in the middle of a failover.
 func FuzzMake(f *testing.F) {
 	for _, text := range []string{insert, "select", "values (1)", "select 1 from t, t", "select * from (select 1) x", "insert into t select", "insert into t (v) table t returning *",

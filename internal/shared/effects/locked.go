@@ -27,6 +27,8 @@ func (w *walker) listTables(tree *pg.Node) {
 			if !w.cteReads[n] {
 				w.listTable(w.src.resolve(n.Schemaname), w.src.resolve(n.Relname))
 			}
+		case *pg.SelectStmt:
+			w.nested = w.nested || n != tree.GetSelectStmt()
 		case *pg.TypeName:
 			_, name = w.qualified(n.Names)
 		case *pg.A_Indirection: // a field may be a cast or a call, as in (word).date
@@ -88,9 +90,9 @@ func (w *walker) mayConvertField(name string) {
 
 var convertsTimes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange`)
 
-// settleTables comes when the rest of the statement is known.
+// settleTables comes when the rest of the statement is known. Only those of a single FROM are surely listed in the order in which the server locks them.
 func (w *walker) settleTables(s *Statement) {
-	s.Detachable = s.Detachable && len(s.Tables) > 0 && !w.needsItsBlock && s.Flags == 0 && s.Needs|s.Hidden == 0 &&
+	s.Detachable = s.Detachable && (len(s.Tables) == 1 || len(s.Tables) > 1 && !w.nested) && !w.needsItsBlock && s.Flags == 0 && s.Needs|s.Hidden == 0 &&
 		len(s.Sets)+len(s.Gets)+len(s.GetsOwn) == 0 && !s.RunsCode && !s.SetsAny && !s.MakesUUID && !w.reached.catalogs && !w.reached.anyTable
 }
 

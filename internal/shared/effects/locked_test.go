@@ -11,7 +11,11 @@ import (
 
 // Each statement is followed by the tables that it surely locks, and a + if it needs more of its transaction.
 const locks = `select id from counters where id = $1 -> counters
-	select sum(n), extract(year from at) from public.counters c join orders on true where n in (select org from members) -> members orders public"counters
+	select sum(n), extract(year from at) from public.counters c join orders on true where n in (select org from members) -> + members orders public"counters
+	select n from counters c join orders on true, members -> counters members orders
+	select (select count(*) from orders) from counters -> + counters orders
+	select n from counters union select 1 from orders -> + counters orders
+	with recent as (select from orders) select from recent, counters -> + counters orders
 	with orders as (select id from counters) select * from orders -> counters
 	select n::text, 'a' || n from counters order by 1 -> counters
 	select 1 -> +

@@ -199,7 +199,7 @@ func (r *plainReader) readName(place *uint8) bool {
 	case r.wantsRelation:
 		return r.readRelation(string(name))
 	case meaning == cueSelect:
-		*place = inSelectList
+		*place, r.nested = inSelectList, r.nested || r.before.Kind != sqltext.End
 	case meaning == cueFrom && *place == inSelectList:
 		*place, r.wantsRelation = inFrom, true
 		return !r.Is(r.before, "distinct") // IS DISTINCT FROM, or a label

@@ -2,7 +2,6 @@ package effects
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
 
 	"holdfast/internal/shared/sqltext"
@@ -21,13 +20,11 @@ func FindPrepare(text []byte, name string, lexing Lexing) (found []byte) {
 	return found
 }
 
-var relativeTime = regexp.MustCompile(`(?i)^[\s"{(\[,\d:.-]*(now|today|tomorrow|yesterday)\b`)
-
 // ReadsClockWhenParsed tells whether text has a constant such as 'today', which stands for the time of its Parse.
 func ReadsClockWhenParsed(text []byte, lexing Lexing) bool {
 	s := sqltext.Scanner{Text: text, Dialect: lexing.Dialect()}
 	for t := s.Code(); t.Kind != sqltext.End; t = s.Code() {
-		if t.Kind == sqltext.String && s.MayMeanNow(t) && relativeTime.MatchString(s.Value(t)) {
+		if t.Kind == sqltext.String && s.MayMeanNow(t) && sqltext.MayBeNow([]byte(s.Value(t))) {
 			return true
 		}
 	}

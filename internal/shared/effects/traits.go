@@ -2,7 +2,6 @@ package effects
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -128,7 +127,7 @@ func (c *catalog) bodyTraits(s sqltext.Scanner) (traits Traits) {
 				traits |= PlansByRole
 			}
 		case t.Kind != sqltext.String, s.Is(previous, "raise", "exception", "warning", "notice", "info", "log", "debug"):
-		case s.MayMeanNow(t) && (bytes.IndexByte(s.Bytes(t), '\\') < 0 || mayBeRelativeTime.MatchString(s.Value(t))):
+		case s.MayMeanNow(t):
 			traits |= PlansByMoment
 		case bytes.ContainsAny(s.Bytes(t), "0123456789"):
 			traits |= PlansByZone
@@ -144,8 +143,6 @@ var queryWords = strings.Fields("select perform insert update delete merge table
 var pureBuiltins = strings.Fields(`abs array_length array_to_string btrim cardinality ceil char_length concat concat_ws date_part date_trunc
 	decode encode extract floor initcap left length lower lpad ltrim md5 mod position power regexp_replace repeat replace reverse right round
 	rpad rtrim sha256 split_part sqrt string_to_array strpos substr substring translate trunc upper`)
-
-var mayBeRelativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b|` + sqltext.Hole)
 
 // planMayHoldClause is false for the SET clauses that no plan holds, or that count as a Switch.
 func planMayHoldClause(name string) bool {

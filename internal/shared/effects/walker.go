@@ -106,6 +106,7 @@ type walker struct {
 	needsItsBlock bool           // see noteOtherTables
 	textInSight   bool           // see splicesInSight
 	valuesGiven   bool           // see givesValues
+	nested        bool           // its own text is a SELECT within which there is another
 	listsTLS      bool           // its own text reads pg_stat_ssl
 	fillsTable    bool           // that DDL is CREATE TABLE AS
 	conditions    []*pg.A_Expr   // see noteCondition

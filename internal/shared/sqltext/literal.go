@@ -80,28 +80,6 @@ func appendEscaped(dst []byte, c byte) []byte {
 	return append(dst, c)
 }
 
-// MayMeanNow tells whether a date or time could be read from the string token
-// that depends on when the transaction began.
-func (s *Scanner) MayMeanNow(t Token) bool {
-	text := s.Bytes(t)
-	first := text[0] | 0x20
-	if first == 'u' || (first == 'e' || s.Backslash) && bytes.IndexByte(text, '\\') >= 0 {
-		return true
-	}
-	for i := 1; i < len(text); i++ {
-		switch c := text[i] | 0x20; {
-		case (c == 'n' || c == 't' || c == 'y') && Classes[text[i-1]] != classLetter:
-			end := s.Skip(t.Start+i, classLetter)
-			if s.Is(Token{Word, t.Start + i, end}, "now", "today", "tomorrow", "yesterday") {
-				return true
-			}
-		case text[i] == '\'' && i+1 < len(text) && s.continuation(t.Start+i+1) > 0:
-			return true
-		}
-	}
-	return false
-}
-
 // SplitQualified reads a relation's name as regclass does.
 func SplitQualified(text string, d Dialect) (schema, name string, ok bool) {
 	s := Scanner{Text: []byte(text), Dialect: d}

@@ -1,10 +1,9 @@
 package blockread
 
 import (
-	"bytes"
-	"regexp"
 	"slices"
 
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -17,14 +16,6 @@ type Request struct {
 	Types []byte // the rest of that Parse
 	Bind  []byte // nil for a Query
 	Name  []byte // of a statement that it binds without a Parse
-}
-
-// relativeTime finds what may be a parameter that stands for the transaction's time.
-var relativeTime = regexp.MustCompile(`(?i)(now|today|tomorrow|yesterday)\b`)
-
-// mayNameTime spares most values the search: each of those words has a w or a y.
-func mayNameTime(values []byte) bool {
-	return bytes.ContainsAny(values, "wyWY") && relativeTime.Match(values)
 }
 
 var (
@@ -64,6 +55,6 @@ func Parse(input []byte) (req Request) {
 	}
 	describe := take(wire.Describe)
 	req.Single = len(portal) == 0 && (describe == nil || slices.Equal(describe, describeUnnamed)) &&
-		slices.Equal(take(wire.Execute), executeUnnamed) && slices.Equal(take(wire.Sync), syncMessage) && !mayNameTime(bind.Rest)
+		slices.Equal(take(wire.Execute), executeUnnamed) && slices.Equal(take(wire.Sync), syncMessage) && !sqltext.MentionsNow(bind.Rest)
 	return req
 }

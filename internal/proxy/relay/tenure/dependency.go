@@ -1,10 +1,10 @@
 package tenure
 
 import (
-	"holdfast/internal/proxy/generated"
 	"holdfast/internal/proxy/replay"
 	"holdfast/internal/shared/control"
 	"holdfast/internal/shared/effects"
+	"holdfast/internal/shared/sqltext"
 	"holdfast/internal/shared/wire"
 )
 
@@ -136,7 +136,7 @@ func chooses(st *effects.Statement) bool {
 // One such as 'now' or 'today' stores the time or chooses rows by it, as now() does.
 func (d *dependencies) Bound(st *effects.Statement, values wire.Reader, unknown bool) (byChance bool) {
 	for i := range values.Uint16() {
-		if !generated.MayBeRelativeTime(values.Value()) || st.Timeless>>i&1 != 0 && !unknown {
+		if value := values.Value(); st.Timeless>>i&1 != 0 && !unknown || !sqltext.MayBeNow(value) {
 			continue
 		}
 		d.stored.addBoundTime(st)
