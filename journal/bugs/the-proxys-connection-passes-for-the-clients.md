@@ -1,7 +1,7 @@
 # The proxy's connection was described as the client's
 
-Status: fixed
-Cases: `pg_stat_ssl_calls_plain_clients_encrypted`, `system_user_is_another_clients`, `proxys_tls_is_not_the_clients`
+Status: partly fixed
+Cases: `audit_column_stores_the_proxys_address`; fixed: `pg_stat_ssl_calls_plain_clients_encrypted`, `system_user_is_another_clients`, `proxys_tls_is_not_the_clients`
 
 **Found by** two testers, both models. `pg_stat_ssl` showed a plain client as encrypted, under its own PID and address, and so did `ssl_is_used()`. A client that was admitted by `trust` had `system_user` `md5:shop`, and passed a policy that asks for a proof.
 
@@ -23,4 +23,5 @@ Anything else gets 0A000. `holdfast.pids = backend` does not lift that, since an
 
 **Cost.** A session by LDAP, token, trust or certificate cannot write to a table whose trigger stores `system_user`. It stored `cert:CN=` and the role's name before. `pg_stat_ssl` now takes as long as `pg_stat_activity`.
 
-**Left.** SQL that is built from free text, and a direct call of `pg_stat_get_activity()`, still see the backend's. Agents of an older release do not mark stored code.
+**Left.** `inet_client_addr()` and `inet_client_port()` have stand-ins in a statement. In a default or a trigger they give the proxy's, and no SQL can change that. A refusal would stop every write to tables with the usual audit trigger, which work behind any pooler. So `holdfast assess` lists such code.
+SQL that is built from free text, and a direct call of `pg_stat_get_activity()`, still see the backend's. Agents of an older release do not mark stored code.

@@ -174,10 +174,10 @@ func TestATemporaryFunctionLeavesItsBackendToThoseWhoMakeOne(t *testing.T) {
 	t.Parallel()
 	testkit.EachVersion(t, func(t *testing.T, version int) {
 		cluster, _, dsn := startSmall(t, version, 1)
-		pgtest.Exec(t, dsn, "create table t (id int primary key); insert into t values (1)")
+		pgtest.Exec(t, dsn, "create table t (id int primary key); insert into t values (1); create function backend_port() returns int return inet_client_port()")
 		const attempt = `Query create or replace function pg_temp.attempt(out made t, out problem text) returns record language plpgsql as $$ begin insert into t values (@) returning * into made; ` +
 			`exception when unique_violation then get stacked diagnostics problem = pg_exception_detail; end $$; select * from pg_temp.attempt(); drop function if exists pg_temp.attempt()`
-		const backendPort = "select inet_client_port() from txid_current()"
+		const backendPort = "select backend_port() from txid_current()"
 		backends := map[string]bool{}
 		var pairs []pair // a login needs a backend that has none
 		for range 4 {

@@ -124,6 +124,9 @@ func (s *Session) lendPIDs(stmts []effects.Statement, bind []byte, needs, hidden
 	if needs&effects.PIDSetting != 0 {
 		s.carrying().Set(probe.PIDSetting, new(strconv.Itoa(int(s.key.PID))), true, exchange.Support)
 	}
+	if needs&effects.Address != 0 {
+		s.carrying().Set(probe.AddressSetting, new(standin.Address(s.address)), true, exchange.Support)
+	}
 	if needs&effects.Notifies != 0 || hidden&effects.Notifies != 0 && s.listening.Any() {
 		s.signNotifications(stmts)
 	}

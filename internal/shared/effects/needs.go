@@ -71,6 +71,9 @@ const (
 	splices
 	// undoes stands for Statement.Undoes.
 	undoes
+
+	// Address is inet_client_addr() and inet_client_port(). Stored code gets the proxy's, as behind any pooler, so it is never hidden.
+	Address
 )
 
 // ComputedNames is current_setting(name, true) with a name that is computed or bound. It is never hidden, and so needs no room among the flags.
@@ -228,7 +231,7 @@ func (w *walker) settleNeeds(s *Statement) {
 		s.Hidden &^= Sources
 	}
 	s.Compiles, s.Splices, s.Undoes = s.Hidden&compiles != 0, s.Hidden&splices != 0, s.Hidden&undoes != 0
-	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | undoes
+	s.Hidden &^= tableCounters | scanColumns | sourceColumns | traps | compiles | splices | undoes | Address
 	if slices.ContainsFunc(s.Gets, func(get Setting) bool { return get.Name == probe.PIDSetting }) {
 		s.Needs |= PIDSetting
 	}

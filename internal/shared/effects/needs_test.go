@@ -29,7 +29,7 @@ func TestStandInsKeepTheResult(t *testing.T) {
 		}
 		const mine = " where locktype = 'advisory' and pid = pg_backend_pid()"
 		for _, text := range []string{
-			"select pg_backend_pid(), pg_catalog.PG_BACKEND_PID ( )::text", "select * from pg_backend_pid()",
+			"select pg_backend_pid(), pg_catalog.PG_BACKEND_PID ( )::text", "select * from pg_backend_pid()", "select inet_client_addr(), inet_client_port()",
 			"select objid, pg_locks.pid from pg_locks" + mine, `select pg_catalog.pg_locks.pid from pg_catalog."pg_locks"` + mine,
 			"select l.objid from (select 1) one, pg_locks as l" + mine, "select l.objid from only pg_locks l" + mine,
 			"select objid, usename from (pg_stat_activity join pg_locks using (pid))" + mine,

@@ -58,7 +58,7 @@ func OpensBlock(st *Statement) bool {
 }
 
 // ConstantNeeds are met once for a whole transaction. A statement with another is lent afresh, and so runs by itself.
-const ConstantNeeds = OwnPID | PIDSetting | Notifies | Subscribes
+const ConstantNeeds = OwnPID | PIDSetting | Address | Notifies | Subscribes
 
 // ProvenReads reports whether each of the statements is a ProvenRead.
 func ProvenReads(stmts []Statement) bool {

@@ -31,8 +31,8 @@ func ShowsText(statements []Statement) bool {
 	return Any(statements, func(st *Statement) bool { return st.ShowsText && (st.Kind != Prepare || executes) })
 }
 
-// Replaced is the Needs for which Rewrite changes a text.
-const Replaced = ^(Notifies | PIDSetting | Counters | Flushes | ClearsCounters | AltersSystem | SpoilsSettings | OwnDirectory)
+// Replaced is the Needs for which Rewrite must change a text.
+const Replaced = ^(Address | Notifies | PIDSetting | Counters | Flushes | ClearsCounters | AltersSystem | SpoilsSettings | OwnDirectory)
 
 // steersTransaction reports whether a statement begins or ends a transaction or a part of one, or must come ahead of its snapshot.
 func (st *Statement) steersTransaction() bool {

@@ -64,6 +64,9 @@ var standInCalls = map[string]standIn{
 	"pg_cancel_backend":    signal(false),
 	"pg_terminate_backend": signal(true),
 
+	"inet_client_addr": ofClient("client_addr", "@inet"),
+	"inet_client_port": ofClient("client_port", "@int4"),
+
 	"pg_blocking_pids":               ofBackend("@int4[]", blockers),
 	"pg_safe_snapshot_blocking_pids": ofBackend("@int4[]", blockers),
 	"pg_stat_get_backend_pid":        ofBackend("@int4", `(select `+probe.Shown("b")+` from $name(p) b)`),
@@ -79,6 +82,12 @@ func sequenceValue(arguments int, key string) standIn {
 	const values = `@current_setting('` + probe.SequenceSetting + `', true)`
 	return standIn{least: arguments, most: arguments, sql: probe.Qualified(`cast(case when @strpos(` + values + `, ` + key + `) <> 0` +
 		` then cast(@split_part(@split_part(` + values + `, ` + key + `, 2), ',', 1) as @int8) else $name($first) end as @int8)`)}
+}
+
+// ofClient takes a field of probe.AddressSetting, if that has been lent.
+func ofClient(field, result string) standIn {
+	const address = `@current_setting('` + probe.AddressSetting + `', true)`
+	return standIn{needs: Address, sql: probe.Qualified(`cast(case when ` + address + ` <> '' then cast(cast(` + address + ` as @jsonb) ->> '` + field + `' as ` + result + `) else $name() end as ` + result + `)`)}
 }
 
 // fromArgument computes a call's first argument once, as p.

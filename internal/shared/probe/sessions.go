@@ -18,6 +18,8 @@ const (
 	NodeSetting = "holdfast.node"
 	// PIDSetting is the session's PID, for code in which pg_backend_pid() cannot be replaced.
 	PIDSetting = "holdfast.pid"
+	// AddressSetting is an object with its client_addr and client_port.
+	AddressSetting = "holdfast.address"
 	// PIDsSetting, if it is "backend", has a session see the server's PIDs as they are.
 	PIDsSetting = "holdfast.pids"
 )

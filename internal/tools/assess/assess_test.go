@@ -21,6 +21,7 @@ const schema = `create table t (id serial primary key, v text); create table u (
 	create function peek() returns bigint language sql as 'select count(*) from u';
 	create function bump() returns void language sql as 'update u set v = null where id = 1';
 	create function draw() returns bigint language sql as 'select nextval(''t_id_seq'')';
+	create extension sslinfo; create table visits (origin inet default inet_client_addr()); create policy proved on visits using (ssl_is_used());
 	create role guest login password 'test-password'; alter role guest set default_transaction_read_only = on`
 
 // traffic has one transaction a line, and what it is to count as. A | parts its requests, and a ! marks one that fails.
@@ -109,7 +110,10 @@ func TestARoleWithNoPrivilegeAssessesAServerAndItsLog(t *testing.T) {
 			if fmt.Sprint(got) != fmt.Sprint(want) || r.Total.Transactions != len(traffic)+2 || r.Total.Unknown != 3 {
 				t.Errorf("%s gave %v, and not %v:\n%s", name, got, want, &text)
 			}
-			if len(r.Obstacles) != 0 || !slices.ContainsFunc(r.Notes, func(f assess.Finding) bool { return slices.Equal(f.Names, []string{"app: public.cache"}) }) {
+			lacks := func(name string) bool {
+				return !slices.ContainsFunc(r.Notes, func(f assess.Finding) bool { return slices.Equal(f.Names, []string{"app: " + name}) })
+			}
+			if len(r.Obstacles) != 0 || slices.ContainsFunc([]string{"public.cache", "default value for column origin of table public.visits", "policy proved on table public.visits"}, lacks) {
 				t.Errorf("the obstacles are %v, and the notes %v", r.Obstacles, r.Notes)
 			}
 			if all := fmt.Sprint(r, &text); strings.Contains(all, "secret") || strings.Contains(all, "7654321") || !strings.Contains(all, "app: insert into cache values (?)") {

@@ -68,8 +68,23 @@ var databaseChecks = []check{
 		`select oid::regclass::text from pg_class where relpersistence = 'u' and relkind = 'S'`},
 	{note, "With these login triggers each session keeps a backend, and ends at a failover", "Drop them, or allow for every session in backends.",
 		`select evtname from pg_event_trigger where evtevent = 'login' and evtenabled <> 'D'`},
+	{note, "These call inet_client_addr() or inet_client_port(), and will get the proxy's", "Pass the address from the statement, where those functions give the client's.",
+		storedCalls(`inet_client_(addr|port)`)},
+	{note, "These call system_user or sslinfo, and get 0A000 where the proxy's connection is not like the client's", "Use session_user, and demand TLS in the proxy's hba_file.",
+		storedCalls(`system_user|ssl_(is_used|version|cipher|client_\w+|issuer_\w+)|pg_stat_ssl`)},
 	{note, "These extensions may connect to the server directly, which it will refuse", "Point them at a proxy, or admit them in agent.hba.",
 		`select extname from pg_extension where extname in ('pg_cron', 'dblink', 'postgres_fdw', 'pgagent')`},
+}
+
+// storedCalls returns a query for the defaults, policies, checks, views and functions that have such a name in them.
+func storedCalls(names string) string {
+	return `select pg_describe_object(class, oid, 0) from (
+		select tableoid, oid, pg_get_expr(adbin, adrelid) from pg_attrdef
+		union all select tableoid, oid, concat(pg_get_expr(polqual, polrelid), ' ', pg_get_expr(polwithcheck, polrelid)) from pg_policy
+		union all select tableoid, oid, pg_get_constraintdef(oid) from pg_constraint where contype = 'c' and oid >= 16384
+		union all select tableoid, oid, pg_get_viewdef(oid) from pg_class where relkind = 'v' and oid >= 16384
+		union all select tableoid, oid, concat(prosrc, pg_get_function_sqlbody(oid)) from pg_proc where prolang <> 13 and oid >= 16384
+		) stored (class, oid, text) where text ~* '\m(` + names + `)\M'`
 }
 
 // apply runs checks. where comes ahead of each name that they find.

@@ -1,7 +1,7 @@
 """What describes a connection gives the client's own, or an error, whichever of the two connections has TLS.
 
 Steps: one proxy has TLS towards the servers, and the other has not. Clients with and without TLS ask both: by pg_stat_ssl, by sslinfo, by a function,
-a view and a policy, and by system_user. They ask again after the workers have been killed. An auditor lists them while they are idle.
+a view and a policy, by system_user and for their address. They ask again after the workers have been killed. An auditor lists them while they are idle.
 Expected: pg_stat_ssl in a statement is right. So is the rest where both connections are plain. Elsewhere it is right, or gets 0A000.
 Before: each described the proxy's connection, so a policy that demands TLS let a plain client in.
 """
@@ -10,7 +10,7 @@ import re
 import signal
 from pathlib import Path
 
-from lib import ask, case, failed, need, send_signal, shell, value
+from lib import ask, case, failed, need, send_signal, shell, socket_of, value
 
 OWN = "FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
 STORED = ["SELECT ssl_is_used()", "SELECT ssl_version() IS NOT NULL", "SELECT secure()", "TABLE own", "SELECT EXISTS (TABLE cards)", "EXECUTE asks",
@@ -39,6 +39,10 @@ def steps(db):
             row = session.execute(f"SELECT ssl, version, bits IN (128, 256), client_dn {OWN}").fetchall()
             assert row == [(True, "TLSv1.3", True, None) if tls else (False, None, None, None)], f"proxy {proxy}, TLS {tls}: its row is {row}"
             assert (answer := ask(session, "SELECT system_user")) == login, f"proxy {proxy}, TLS {tls}: system_user is {answer}"
+            with socket_of(session) as connection:
+                for prepare in False, True:
+                    row = session.execute("SELECT host(inet_client_addr()), inet_client_port() WHERE %s", [True], prepare=prepare).fetchone()
+                    assert row == connection.getsockname(), f"proxy {proxy}, TLS {tls}: its address is {row}"
             for sql in STORED:
                 answer, must_answer = ask(session, sql), (proxy, tls) == (0, False) or (proxy, tls, sql) == (1, True, STORED[0])
                 assert answer is tls or not must_answer and failed(answer) and answer.code == "0A000", f"proxy {proxy}, TLS {tls}: '{sql}' gave {answer}"

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"time"
@@ -44,6 +45,15 @@ func (s *Session) Row(origin time.Time, ascii bool) control.Activity {
 		state.State = "idle in transaction (aborted)"
 	}
 	return a
+}
+
+// Address returns the value of probe.AddressSetting. A client on the Unix socket has none.
+func Address(client string) string {
+	address, err := netip.ParseAddrPort(client)
+	if err != nil {
+		return "{}"
+	}
+	return fmt.Sprintf(`{"client_addr": "%s", "client_port": %d}`, address.Addr().WithZone(""), address.Port())
 }
 
 // LongestQuery is where the server cuts the text of one.

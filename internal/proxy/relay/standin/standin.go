@@ -28,7 +28,7 @@ var (
 
 // Sets of needs.
 const (
-	aboutPIDs   = effects.OwnPID | effects.Owners | effects.Activity | effects.Signals
+	aboutPIDs   = effects.OwnPID | effects.Address | effects.Owners | effects.Activity | effects.Signals
 	NeedsCensus = effects.Owners | effects.Activity | effects.Signals
 )
 
