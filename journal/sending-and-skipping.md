@@ -20,4 +20,7 @@ A tester showed that this was too wide: `CALL purge('t')`, which splices a table
 So turns are within a database, and free text that is in plain sight among the client's own arguments takes none. That was meant to free `purge` too, and does not: a name that is spliced unquoted is not taken to be in sight.
 To go by the text's constant start would free it, but a spliced `; SET` would then pass. So it stays, as `batch_job_shuts_out_foreign_tables`.
 
-**Left.** On a server without the gate, a cancelled wait can still be passed on. So can a change to a shared catalog, such as a new role, by a sender in another database.
+**Free text on both sides** was then shown to lose a row (`free_text_passes_on_a_lost_commit`). So in a database that has `dblink`, a foreign table or other code that acts outside, free text counts as seen to send, and two procedures that commit and splice it take turns.
+Elsewhere they still run together, since most databases have nothing to send by.
+
+**Left.** Free text can be a `COPY TO PROGRAM` in any database, and code in another language can both send and skip. Turns for those would be turns for all parallel batch jobs. On a server without the gate, a cancelled wait can still be passed on. So can a change to a shared catalog, such as a new role, by a sender in another database.

@@ -68,7 +68,7 @@ func joinsExecuted(s *Session) bool {
 // supplyExecuted is supply for such a Query.
 func supplyExecuted(s *Session) bool {
 	c, ready := &s.w.Script, true
-	if c.Executed() == nil {
+	if c.Executed() == nil || s.w.supplied {
 		return true
 	}
 	mirror := func(exchange.Role) {
@@ -82,5 +82,6 @@ func supplyExecuted(s *Session) bool {
 	} else {
 		mirror(exchange.Support)
 	}
+	s.w.supplied = ready
 	return ready
 }

@@ -36,7 +36,7 @@ func (s *Session) checkExposure(stmts []effects.Statement, bind []byte) flow.Ste
 			})
 		}
 		if run.Sends(inReach, inReach && s.unseen(run.Runs())) && !w.skips(run.Runs()) {
-			needs.AddSending(run)
+			needs.AddSending(run, inReach)
 		}
 	}
 	return flow.ExposeFor(needs)

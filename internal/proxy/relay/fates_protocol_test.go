@@ -35,7 +35,7 @@ var protocolFates = []fated{
 	{summedUp, "ending: commit erred refused", "doubt marked proven uncovered locking replied"},
 	{derived, "txn: loginDenials", "a successor counts its own runs"},
 	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
-	{safelyLost, `work: sawRow; Pipeline: completed; Naming: owed named; risks: flags Risk; marks: warned rebegun executing checking changedShape; attempt:
+	{safelyLost, `work: sawRow; Pipeline: completed; Naming: owed named; risks: flags Risk; marks: warned rebegun supplied executing checking changedShape; attempt:
 		passed cutShort backendBlock backendStatus own query unusual executed snapshotTaken
 		rewritten shift; Flight: pending open implicit drain copying; ending: refusal paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
 		Triggers: queryText fired noticed`, "they steer a run that is over"},

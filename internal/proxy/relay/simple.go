@@ -54,7 +54,7 @@ func (s *Session) endScript() {
 
 func (s *Session) closeScript() {
 	if s.w.Script.Message()[0] == wire.Query {
-		s.w.executing = nil
+		s.w.executing, s.w.supplied = nil, false
 		if s.w.keepQuery(); s.w.portals.Unnamed().Delegated != nil {
 			s.w.portals.Remove(nil)
 		}

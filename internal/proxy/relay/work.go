@@ -155,9 +155,9 @@ type risks struct {
 
 // marks let a step that has had to wait run twice.
 type marks struct {
-	warned, rebegun        bool
-	executing              *session.Statement
-	checking, changedShape *session.Statement
+	warned, rebegun, supplied bool
+	executing                 *session.Statement
+	checking, changedShape    *session.Statement
 }
 
 // dead reports whether the client is in a failed block that no backend has.

@@ -57,6 +57,9 @@ def steps(db):
         stores(sql, pid, True)
     stores(PID, pid, True, prepared=True)
     stores("EXECUTE own", pid, False)
+    session.execute("CREATE FUNCTION own_pid() RETURNS int LANGUAGE sql RETURN pg_backend_pid()")
+    session.execute("PREPARE stored AS INSERT INTO child VALUES (own_pid())")
+    stores("BEGIN; EXECUTE stored; COMMIT", pid, True)
     assert not wrong, wrong
 
 

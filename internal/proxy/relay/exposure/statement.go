@@ -100,9 +100,9 @@ func (n *Needs) AddExposing(s Statement, d Doubts) {
 	n.exposes, n.skips = true, max(n.skips, s.skipsStandbys(d))
 }
 
-// AddSending takes one that sends.
-func (n *Needs) AddSending(s Statement) {
-	n.sends, n.seenToSend = true, n.seenToSend || !s.sendsUnseen()
+// AddSending takes one that sends. inReach is as for Sends: where there are the means, free text counts as seen to use them.
+func (n *Needs) AddSending(s Statement, inReach bool) {
+	n.sends, n.seenToSend = true, n.seenToSend || !s.sendsUnseen() || inReach && s.runs.Splices
 }
 
 // Kinds returns what to ask for, in this order. The first takes the turn for both, or two such statements could each get one and wait for the other.
