@@ -121,34 +121,8 @@ A request that only waits for a session advisory lock holds nothing up, and wait
 
 ### Unlogged tables
 
-Unlogged tables and sequences keep their content through a switchover, and through a stop of the primary's agent or of all agents. A failover empties them, as a crash does on any server.
-
-The primary runs `SET LOGGED` on them while the traffic is held, and whichever node serves next runs `SET UNLOGGED` first. Both rewrite the tables and their indexes,
-which added 1.5 s to the pause for 39 MB. Foreign keys stay as they are, ordinary event triggers do not fire, and no publication gets the rows. Invalid indexes are emptied, and stay invalid.
-The setting `holdfast.unlogged` of the role `holdfast_agent` lists what is to be turned back. So a server that you start yourself on a stopped primary's directory, as for `pg_upgrade`, shows them as logged until a cluster serves it again.
-
-| When | `holdfast switchover` | SIGTERM or SIGINT |
-|---|---|---|
-| They pass 256 MB with their indexes, counting 64 kB more for each | Is refused | Keeps their files |
-| A prepared transaction has locked one | Is refused | Keeps their files |
-| A session has locked one | Tries again until `--timeout` | Terminates that session |
-| One cannot be rewritten, as when an index's function fails | Is refused | Keeps their files |
-| The rewrite takes too long | Is refused after 5 s | Keeps their files after 20 s |
-| The rows are slow to reach the standbys | Is refused after 5 s, and commits wait until they have | Waits for as long as they move |
-
-To keep their files, the agent shuts its server down cleanly. The next primary copies them before its promotion, so nothing is served for as long as that takes, and the old agent exits only afterwards.
-Allow for that in the supervisor's time limit. If no other node can take over, the files stay in the directories `pgsql_tmp.holdfast.unlogged` until the cluster starts again. They are deleted once any primary has served.
-
-If no standby can take the files, **the stop is put off**, and the primary goes on serving. A standby needs their size and 64 MB free, and a server that this release started. No voter's agent may be of an older release.
-The agent logs the reason, asks again each second, and stops as soon as one can. If the copy itself fails, the standby declines its promotion and the old primary is elected again. It then tries again after 5 s, and doubles that pause up to 10 minutes.
-To end the wait, make room, stop the standbys' agents too, or run `holdfast switchover`, which works once the tables can be made logged.
-
-The tables are emptied as in a crash if the old agent is killed first, if its server's shutdown fails or takes over a minute, or if that server cannot be elected again within 30 s.
-The systemd unit never kills the agent. Kubernetes does at the end of the pod's grace period, so see to such tables before you delete a primary's pod.
-An agent that could not keep a table says so in its log and exits with 1, as does `holdfast up`. `holdfast switchover --empty-unlogged` goes ahead without any of them, so run it before you stop a primary whose large tables are not worth the wait.
-To stop a whole cluster, stop the proxies first, so that no commit waits for standbys which are gone. Such a commit's client loses its connection, with no acknowledgement.
-It keeps the server from shutting down if it is a subscription's, or if a container denies `pidfd_getfd`. Logical consumers are disconnected, as in a failover.
-If the standbys are stopped before the primary, only the primary has the rows. The next election then waits for all nodes, so nothing is lost unless you give that one up.
+[Their own note](unlogged-tables.md) has the rules. A switchover is refused above 2 GB. The shutdown may take a minute, and once its checkpoint is written the standbys and the archive get 2 s more if a successor is waiting.
+A copy is given up after 10 s of silence, three times. A stop that was in vain is tried again after 5 s, doubling up to 10 minutes.
 
 ### Could a standby be promoted?
 
@@ -234,15 +208,16 @@ A rebuild that is interrupted, by a failover or the loss of its source, agent or
 
 ### The gate on the server's log
 
-The postmaster's parent is a small process, `holdfast-gate`. A seccomp filter makes each of the server's writes to standard error wait for it, and it holds three kinds back:
+The postmaster's parent is a small process, `holdfast-gate`. A seccomp filter makes each of the server's writes to standard error wait for it, and it holds four kinds back:
 
 | A process that | Goes on once |
 |---|---|
 | Is cancelled or terminated while its commit waits for the standbys | The quorum has that commit, or a shutdown has ended the other sessions and the gate has closed its connection. So nobody sees it before then, and the signal seems to do nothing while the standbys are down. `pg_stat_activity` shows no wait event meanwhile |
 | Begins to stream to a standby that has reconnected | That standby's former WAL sender has gone. After 50 ms it is terminated, and the standby tries again |
 | Makes a logical slot or begins to stream from one, while the server has failover slots | The agent has seen that the quorum has the log so far |
+| Is a subscription's worker, and starts on a server that has just been promoted | The barrier has committed, and a move's far winner has opened its epoch |
 
-It terminates any other WAL sender that has a standby's `application_name`. It also notes each truncation by `VACUUM` in the data directory, so that a `pg_wal` that comes back without it is found out.
+It terminates any other WAL sender that has a standby's `application_name`, and a subscription's worker that starts without waiting for the standbys. It also notes each truncation by `VACUUM` in the data directory, so that a `pg_wal` that comes back without it is found out.
 The gate needs no agent for the first two, and runs until its server stops. If it is killed the postmaster dies too, and if a signal stops it the agent wakes it.
 A log line takes about 60 µs, so a server on three cores logs at most 30,000 a second. Work that logs nothing is no slower.
 The server's programs, such as `archive_command`, cannot gain privileges through `sudo` or setuid, as under the systemd unit.

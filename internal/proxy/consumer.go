@@ -32,6 +32,10 @@ var (
 		Severity: wire.SeverityError, Code: "25006", Message: "only replication commands and read-only SQL can run on a replication connection",
 		Hint: `For a write or a cursor WITH HOLD, use a connection without the parameter "replication".`,
 	}
+	errStandbyName = &wire.Error{
+		Severity: wire.SeverityError, Code: "42939", Message: "a connection whose application_name is a node's cannot stream",
+		Hint: "The server would count it as a standby. Set another application_name.",
+	}
 	errNotSimple = &wire.Error{Severity: wire.SeverityError, Code: "08P01", Message: "only the simple query protocol is supported in a replication connection"}
 	errBadQuery  = &wire.Error{Severity: wire.SeverityError, Code: "08P01", Message: "invalid string in message"}
 )
@@ -39,8 +43,9 @@ var (
 // consumer has the rules for a replication connection.
 type consumer struct {
 	*conversation
-	table    firstSync
-	implicit bool // the open block is the proxy's, and ends with the client's Query
+	table         firstSync
+	isStandbyName func(string) bool
+	implicit      bool // the open block is the proxy's, and ends with the client's Query
 }
 
 // serve returns when the connection cannot go on.
@@ -76,9 +81,17 @@ func (c *consumer) query(msg []byte) (err error) {
 	if body.Short || len(body.Rest) > 0 {
 		return c.refuse(errBadQuery)
 	}
-	if replicationCommand.Match(text) {
+	if command := replicationCommand.FindSubmatch(text); command != nil {
+		to := shown
+		if string(command[1]) == "START_REPLICATION" {
+			// The server takes the name that the connection has now, however it came by that.
+			if name, _ := c.reported.Get("application_name"); c.isStandbyName(name) {
+				return c.refuse(errStandbyName)
+			}
+			to = streamed
+		}
 		c.table.note(text)
-		_, err = c.run(string(text), shown)
+		_, err = c.run(string(text), to)
 		return err
 	}
 	spans, ok, from := sqltext.Split(text, c.lexing(), nil), true, 0

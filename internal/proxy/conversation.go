@@ -25,9 +25,10 @@ var errBadLength = &wire.Error{Severity: wire.SeverityFatal, Code: "08P01", Mess
 type audience int
 
 const (
-	shown  audience = iota
-	held            // it is shown once the quorum has what it may rest on
-	unseen          // the request is the proxy's own
+	shown    audience = iota
+	held              // it is shown once the quorum has what it may rest on
+	streamed          // the same, and without waiting for more of it
+	unseen            // the request is the proxy's own
 )
 
 // conversation is a replication connection, on which the server has one request at a time.
@@ -81,7 +82,8 @@ func (c *conversation) run(text string, to audience) (ok bool, err error) {
 		if err = c.passStream(); err == nil {
 			err = c.listen()
 		}
-		if to == shown && err == nil || to == held && (err != nil || !c.busy || len(c.out) >= heldOutput) {
+		ends := err != nil || !c.busy || len(c.out) >= heldOutput
+		if to == shown && err == nil || to == held && ends || to == streamed && (ends || len(c.replies) == 0) {
 			err = errors.Join(c.flush(), err)
 		}
 	}
@@ -175,7 +177,7 @@ func (c *conversation) flush() error {
 	if len(c.out) == 0 {
 		return nil
 	}
-	if c.audience == held {
+	if c.audience == held || c.audience == streamed {
 		if err := c.awaitSafe(); err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func (p *Proxy) tunnel(d *netloop.Dialogue, c *login.Client) {
 		talk.reported.Set(param.Name, param.Value)
 	}
 	talk.replies = readReplies(ctx, d, talk.sender)
-	err = (&consumer{conversation: talk, table: firstSync{awaitCopies: p.agents.AwaitSlotCopies, log: p.log}}).serve()
+	err = (&consumer{conversation: talk, isStandbyName: p.isStandbyName, table: firstSync{awaitCopies: p.agents.AwaitSlotCopies, log: p.log}}).serve()
 	p.log.Debug("replication connection ended", "address", d.RemoteAddr().String(), "reason", err)
 }
 
@@ -93,11 +93,16 @@ func (p *Proxy) dialSender(c *login.Client) (server *login.Server, epoch context
 // asNoStandby renames a consumer that PostgreSQL might count as a standby.
 func (p *Proxy) asNoStandby(settings []login.Setting) []login.Setting {
 	for i, setting := range settings {
-		if node, _, _ := strings.Cut(setting.Value, "@"); setting.Name == "application_name" && p.agents.IsNode(node) {
+		if setting.Name == "application_name" && p.isStandbyName(setting.Value) {
 			settings[i].Value = "consumer " + setting.Value
 		}
 	}
 	return settings
+}
+
+func (p *Proxy) isStandbyName(name string) bool {
+	node, _, _ := strings.Cut(name, "@")
+	return p.agents.IsNode(node)
 }
 
 // greeting has a key that cancels nothing.
@@ -115,10 +120,11 @@ func greeting(server *login.Server) []byte {
 
 // readReplies passes the server's output on in pieces, with nil for the end. The dialogue's reads give way to those.
 func readReplies(ctx context.Context, d *netloop.Dialogue, sender *senderReader) <-chan []byte {
-	down := make(chan []byte, 1)
+	const waiting = heldOutput / tunnelChunk // they gather while the last ones wait for the quorum
+	down := make(chan []byte, waiting)
 	go func() {
 		defer d.Wake()
-		var buffers [3][tunnelChunk]byte // one is being written, one waits, and one is being read into
+		var buffers [waiting + 2][tunnelChunk]byte // one is being copied, and one is being read into
 		for i := 0; ; i++ {
 			buffer := buffers[i%len(buffers)][:]
 			n, err := sender.Read(buffer)

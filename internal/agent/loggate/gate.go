@@ -141,22 +141,26 @@ func (g *gate) holdFor(w write) (_ hold, err error) {
 		return untilShutdown(p, hold), err
 	}
 	if bytes.Contains(title, []byte(" walsender ")) {
-		if hold, err := g.senders.holdStart(p); hold != nil || err != nil {
+		if hold, err := g.senders.holdStart(p, title); hold != nil || err != nil {
 			return hold, err
 		}
 		if hold, err := g.senders.refuseNamesake(p); hold != nil || err != nil {
 			return hold, err
 		}
 	}
+	if hold, err := holdWorker(p, title); hold != nil || err != nil {
+		return hold, err
+	}
 	return holdConsumer(p)
 }
 
-// isOrdinary is true only of a process that neither commits, sends log nor has a slot.
+// isOrdinary is true only of a process that neither commits, sends log, has a slot nor works for a subscription.
 func (p process) isOrdinary() bool {
 	held, heldErr := p.number(holdoffs, 4)
 	sender, senderErr := p.number(isSender, 1)
 	slot, slotErr := p.number(mySlot, 8)
-	return held|sender|slot == 0 && errors.Join(heldErr, senderErr, slotErr) == nil
+	worker, workerErr := p.number(myWorker, 8)
+	return held|sender|slot|worker == 0 && errors.Join(heldErr, senderErr, slotErr, workerErr) == nil
 }
 
 // isOrphan reports whether a process of the server has outlived the postmaster, which is the gate's child.

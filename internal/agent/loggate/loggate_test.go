@@ -44,9 +44,9 @@ func TestOnlySettingsThatHideALineAreAmended(t *testing.T) {
 // This process stands for another standby's sender.
 func TestANewSenderWaitsForACountThatMayHaveMetItsFormerOne(t *testing.T) {
 	type variables struct {
-		command         *byte
-		holdoffs        uint32
-		sender, exiting bool
+		command            *byte
+		holdoffs, database uint32
+		sender, exiting    bool
 	}
 	v := &variables{command: unsafe.StringData(`START_REPLICATION SLOT "` + SlotPrefix + `b" 0/1`), holdoffs: 1, sender: true}
 	var pinner runtime.Pinner
@@ -55,14 +55,14 @@ func TestANewSenderWaitsForACountThatMayHaveMetItsFormerOne(t *testing.T) {
 	at := func(field unsafe.Pointer) uint64 { return uint64(uintptr(field)) }
 	self := process{os.Getpid(), symbols{
 		commandText: at(unsafe.Pointer(&v.command)), holdoffs: at(unsafe.Pointer(&v.holdoffs)),
-		isSender: at(unsafe.Pointer(&v.sender)), isExiting: at(unsafe.Pointer(&v.exiting)),
+		isSender: at(unsafe.Pointer(&v.sender)), isExiting: at(unsafe.Pointer(&v.exiting)), myDatabase: at(unsafe.Pointer(&v.database)),
 	}}
 	former := exec.Command("true")
 	if err := former.Run(); err != nil {
 		t.Fatal(err)
 	}
 	s := senders{latest: map[string]*os.Process{SlotPrefix + "b": former.Process, SlotPrefix + "c": handle(self.pid)}}
-	over, err := s.holdStart(self)
+	over, err := s.holdStart(self, []byte("postgres: walsender holdfast_agent 10.0.0.2(40000) START_REPLICATION"))
 	if over == nil || over(0) {
 		t.Fatalf("it is not held (%v)", err)
 	}

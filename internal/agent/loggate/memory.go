@@ -26,6 +26,10 @@ const (
 
 	clientName   = "application_name"    // *char
 	standbyNames = "SyncRepStandbyNames" // *char
+
+	myWorker    = "MyLogicalRepWorker"     // *LogicalRepWorker
+	publisher   = "LogRepWorkerWalRcvConn" // *WalReceiverConn
+	commitLevel = "synchronous_commit"     // int
 )
 
 // longestCommand is how much of a client's command is read.
@@ -58,7 +62,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myDatabase} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myDatabase, myWorker, publisher, commitLevel} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

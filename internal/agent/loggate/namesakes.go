@@ -7,7 +7,7 @@ import (
 )
 
 // The server counts any WAL sender whose application_name is in synchronous_standby_names, even a logical one.
-// So a sender with such a name may stream only through a standby's slot.
+// So a sender with such a name may stream only with a standby's login, through a standby's slot.
 
 const (
 	longestName = 64 // with its terminator
@@ -17,7 +17,7 @@ const (
 // refuseNamesake returns nil unless the process is beginning to stream under a standby's name. A standby's own has been held by then.
 func (s *senders) refuseNamesake(p process) (hold, error) {
 	command, err := p.text(commandText, longestCommand)
-	if !bytes.Contains(command, []byte("START_REPLICATION")) {
+	if len(command) < longestCommand && !bytes.Contains(command, []byte("START_REPLICATION")) { // spaces may come first
 		return nil, err
 	}
 	name, err := p.text(clientName, longestName)

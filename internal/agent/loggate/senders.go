@@ -1,11 +1,14 @@
 package loggate
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"sync"
 	"syscall"
 	"time"
+
+	"holdfast/internal/agent/engine"
 )
 
 // The server's quorum counts WAL senders. A standby's slot takes one at a time, but a sender frees it before it stops counting.
@@ -20,6 +23,8 @@ const SlotPrefix = "holdfast_standby_"
 
 var startCommand = regexp.MustCompile(`^START_REPLICATION SLOT "(` + SlotPrefix + `\w+)"`)
 
+var standbyTitle = regexp.MustCompile(` walsender ` + engine.AgentRole + `( |$)`)
+
 // senders has handles, which a reused process id does not fool.
 type senders struct {
 	mu      sync.Mutex
@@ -27,9 +32,11 @@ type senders struct {
 	refused map[int]*os.Process
 }
 
-// holdStart returns nil unless the process is beginning to stream to a standby.
-func (s *senders) holdStart(p process) (hold, error) {
-	if sender, err := p.number(isSender, 1); sender == 0 || err != nil {
+// holdStart returns nil unless the process is beginning to stream to a standby. That is known by its login, which has the agents' role and no database.
+func (s *senders) holdStart(p process, title []byte) (hold, error) {
+	sender, senderErr := p.number(isSender, 1)
+	database, err := p.number(myDatabase, 4)
+	if err := errors.Join(senderErr, err); sender == 0 || database != 0 || err != nil || !standbyTitle.Match(title) {
 		return nil, err
 	}
 	command, _, err := p.pointee(commandText, 128)

@@ -8,13 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdfast/internal/agent/loggate"
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/subscription"
+	"holdfast/internal/shared/cluster"
 )
 
 // A new primary's workers start at once, and would confirm all that its log holds, of which the quorum may not have the end yet.
 // So they are hushed until a barrier has committed and MendSlots has run. The line in role.conf is the only
 // record of that, so that it outlasts every change of the quorum and a restart of the agent.
+//
+// A hushed worker still answers when its publisher asks. So the gate lets none connect until the barrier, or until the epoch has opened if this
+// is a move's far winner, whose quorum the home's next election would not ask.
 
 const hushLine = "wal_receiver_status_interval = '0'\n"
 
@@ -27,10 +32,12 @@ func (s *Server) isHushed() bool {
 }
 
 // hush is for the role that a standby is promoted to. Barrier follows that.
-func (s *Server) hush(r role) role {
+func (s *Server) hush(r role) (role, error) {
 	s.subscriptions.barrierFollows.Store(true)
-	r.hushed = s.subscriptions.exist.Load()
-	return r
+	if r.hushed = s.subscriptions.exist.Load(); r.hushed {
+		return r, s.Tools.WriteQuickly(s.DataPath(loggate.Unopened), "")
+	}
+	return r, pgnode.RemoveIfExists(s.DataPath(loggate.Unopened))
 }
 
 // raiseWhileHushed comes before a new primary's barrier. The old one may have raised an option too late for this one to hear.
@@ -70,6 +77,9 @@ func (s *Server) unhush(instance string) {
 	}
 	go func() {
 		runs := func() bool { return instance == s.Instance() }
+		for runs() && !s.releaseWorkers(runs) {
+			time.Sleep(cluster.TickInterval)
+		}
 		subscription.MendSlots(context.Background(), s.Admin(), s.Opts.Log, runs)
 		for ; runs(); time.Sleep(pgnode.RetryPause) {
 			err := errors.Join(s.dropHushLine(runs), s.Reload())
@@ -79,6 +89,17 @@ func (s *Server) unhush(instance string) {
 			s.Opts.Log.Warn("cannot let the subscriptions report to their publishers", "error", err)
 		}
 	}()
+}
+
+// releaseWorkers follows a barrier, and reports whether the gate lets them connect by now.
+func (s *Server) releaseWorkers(runs func() bool) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), pgnode.RetryPause)
+	defer cancel()
+	record, err := s.Opts.Record(ctx)
+	if err != nil || record.Far(s.Opts.Name) || record.Epoch > s.Leads() {
+		return false
+	}
+	return runs() && pgnode.RemoveIfExists(s.DataPath(loggate.Unopened)) == nil
 }
 
 // dropHushLine leaves a later instance's alone.

@@ -47,7 +47,11 @@ func (s *Server) Promote(ctx context.Context, epoch uint64, quorum cluster.Quoru
 	if err != nil {
 		return nil, err
 	}
-	if err := s.endRecovery(ctx, s.hush(role{quorum: &quorum, epoch: epoch})); err != nil {
+	leading, err := s.hush(role{quorum: &quorum, epoch: epoch})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.endRecovery(ctx, leading); err != nil {
 		return nil, err
 	}
 	s.spendShelves()

@@ -250,6 +250,48 @@ func TestASlotThatHasSentSomethingAgainIsNotAdvanced(t *testing.T) {
 	}
 }
 
+func TestACopyThatIsAheadOfItsPrimaryCountsOnceTheConsumerHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	a, b, c, first := newTrio(t, 18, decodes)
+	a.exec(makeSlot("behind"), makeSlot("caught"), makeSlot("idle"), "insert into t values (1)", "insert into t values (2)")
+	b.copySlots(a, 2, "behind caught idle")
+	a.awaitReplay(b)
+	b.settle() // which ends any copying
+	a.want(slotRows("get", "behind"), "1,2")
+	a.want(slotRows("get", "caught"), "1,2")
+	c.copySlots(a, 2, "behind caught idle")
+	c.beats.Load().Store(&cluster.Heartbeat{Upstream: first})
+	c.tendUntil("(select count(*) from pg_replication_slots where confirmed_flush_lsn >= '" + a.text("(select confirmed_flush_lsn from pg_replication_slots where slot_name = 'behind')") + "') = 2")
+	c.beats.Load().Store(nil)
+	b.follow(first)
+	a.awaitReplay(c)
+	c.settle()
+	a.awaitReplay(b)
+	b.settle()
+	up := b.promote(3, "c")
+	c.follow(up)
+	testkit.Must(t, b.Barrier(b.ctx))
+	b.exec("select pg_logical_slot_get_changes('behind', null, 1, 'skip-empty-xacts', 'on')")
+	b.awaitReplay(c)
+	if vote, err := c.Settle(c.ctx); err != nil || vote.Slots != 1 || !vote.LacksSlots {
+		t.Fatalf("before it has asked its new primary, it votes with %+v: %v", vote, err)
+	}
+	c.follow(up)
+	b.want(slotRows("get", "caught"), "1,2")
+	c.beats.Load().Store(&cluster.Heartbeat{Upstream: up})
+	testkit.Eventually(t, "the copy that is level counts", func() error {
+		status, err := c.Status(c.ctx)
+		if err == nil && status.Slots.Has != "caught idle" {
+			err = fmt.Errorf("it has %+v", status.Slots)
+		}
+		return err
+	})
+	c.beats.Load().Store(nil)
+	c.promote(4)
+	testkit.Must(t, c.Barrier(c.ctx))
+	c.want(logicalSlots, "caught,idle")
+}
+
 func TestAnAgentThatTakesOverAStandbyGoesOnCopyingSlots(t *testing.T) {
 	t.Parallel()
 	a, b := newPair(t, 18, decodes)

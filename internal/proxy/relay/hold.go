@@ -124,4 +124,4 @@ func (s *Session) releaseProven() {
 }
 
 // IsSafe is route.Showing.Safe, for output of the primary's that no session has.
-func (r *Relay) IsSafe(s *route.Showing) bool { return s.Safe(&r.frontier, r.world.Now()) }
+func (r *Relay) IsSafe(s *route.Showing) bool { return s.Safe(&r.frontier) }

@@ -29,7 +29,7 @@ func (s *Session) noteDraws(st *effects.Statement) {
 	c := seal.Circumstances{Unseen: s.unseen(st), MayDefer: st.IsSet && w.mayDefer(), OpensCursor: settings.MayOpenCursor(st), Quiet: w.owesNoReply()}
 	for _, p := range w.portals.FetchedBy(st) {
 		c.ByPortal = c.ByPortal || slices.ContainsFunc(p.Query.Statements, func(st effects.Statement) bool {
-			return len(st.Sequences) > 0 || st.Kind == effects.Execute || s.unseen(&st)
+			return len(st.Sequences) > 0 || st.Flags&effects.Decodes != 0 || st.Kind == effects.Execute || s.unseen(&st)
 		})
 	}
 	w.draws.Run(st, c)

@@ -1,10 +1,6 @@
 package route
 
-import (
-	"time"
-
-	"holdfast/internal/shared/control"
-)
+import "holdfast/internal/shared/control"
 
 // Claim is what must be proven of a server's output before a client gets it: that the
 // quorum has every commit which the server showed when the Ticket was taken.
@@ -35,11 +31,9 @@ func (f *Frontier) Proves(c Claim) (shown control.LSN, proven bool) {
 type Showing struct{ ticket Ticket }
 
 // Safe reports whether no failover can lose what the output shows. If not, ask again shortly, within the same epoch.
-func (s *Showing) Safe(f *Frontier, now time.Duration) bool {
-	if s.ticket == 0 && !f.Holds(now) {
-		return true
-	}
-	if _, proven := f.Proves(Claim{Ticket: s.ticket}); proven {
+// Decoding shows a commit as soon as it is flushed, whether or not that waits for the standbys. So the quorum must have the log in every mode.
+func (s *Showing) Safe(f *Frontier) bool {
+	if s.ticket != 0 && f.Safe(s.ticket) {
 		return true
 	}
 	if next := f.Ticket(); s.ticket == 0 {

@@ -72,10 +72,12 @@ var builtinFlags = byName(map[Flags]string{
 
 	outside | Exposes: `pg_cancel_backend pg_terminate_backend`,
 
+	outside | Decodes: `pg_logical_slot_get_binary_changes pg_logical_slot_get_changes
+		pg_logical_slot_peek_binary_changes pg_logical_slot_peek_changes`,
+
 	outside: `lo_export lo_import pg_create_restore_point
 		pg_drop_replication_slot pg_log_backend_memory_contexts pg_log_standby_snapshot
-		pg_logical_slot_get_binary_changes pg_logical_slot_get_changes pg_logical_slot_peek_binary_changes
-		pg_logical_slot_peek_changes pg_promote pg_reload_conf pg_replication_origin_advance
+		pg_promote pg_reload_conf pg_replication_origin_advance
 		pg_replication_slot_advance pg_rotate_logfile pg_rotate_logfile_old pg_switch_wal pg_sync_replication_slots
 		pg_wal_replay_pause pg_wal_replay_resume`,
 

@@ -75,6 +75,8 @@ const (
 	// Exposes means that it may cut short a wait for the standbys, and so show others a commit
 	// that they lack: it commits by itself, other than for upkeep that changes no data, or signals a backend.
 	Exposes
+	// Decodes means that it may read from a logical slot, which shows a commit before the standbys have it.
+	Decodes
 )
 
 // Unknown is the effects of a statement that is not understood.

@@ -66,7 +66,7 @@ func SmallAnalyzer(t testing.TB) *Analyzer {
 var (
 	flagNames = strings.Fields(`Writes PrimaryOnly Outside Opaque Unlogged ForceMarker Holds Schema OwnTransaction
 		NeedsBlock CopyIn ReadsSequence ReadsAnySetting ResetsAll TransactionTime Unparsed Acquires SessionLock Deferred SeesTimeout
-		Locks SetsSequence Exposes`)
+		Locks SetsSequence Exposes Decodes`)
 	kindNames = strings.Fields(`Plain Begin StartTransaction Commit Rollback Savepoint Release RollbackTo
 		PrepareTransaction Prepare Execute Deallocate DeallocateAll DiscardAll DiscardSequences Listen Unlisten`)
 )

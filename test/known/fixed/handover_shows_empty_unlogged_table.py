@@ -34,11 +34,11 @@ def steps(db):
             ask(reader, "ROLLBACK") if reader.info.transaction_status else time.sleep(0.1)
 
     reading = background(read)
-    wait_for(lambda: rows in counts, f"the reader does not work: {counts[-1:]}")
+    wait_for(lambda: rows in counts, "the reader does not work")
     os.kill(db.nodes[before["primary"]]["agent_pid"], signal.SIGTERM)
     wait_for(lambda: db.status().get("epoch", 0) > before["epoch"], "no other node took over")
     asked = len(counts)
-    wait_for(lambda: rows in counts[asked + 1:], f"the rows did not come back: {counts[-1]}")
+    wait_for(lambda: rows in counts[asked + 1:], "the rows did not come back")
     done.append(True)
     reading.result(30)
     wrong = [count for count in counts if not failed(count) and count != rows]

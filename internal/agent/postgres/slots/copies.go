@@ -34,10 +34,11 @@ const (
 	copyPatience = 5 * time.Second
 
 	// A former primary's slots are in the way of the copies, but as good as those while they last.
-	copiesQuery = `select json_agg(json_build_object('Name', name, 'Epoch', epoch, 'Since', (since - '0/0')::int8,
+	copiesQuery = `select json_agg(json_build_object('Name', name, 'Epoch', epoch, 'Since', (since - '0/0')::int8, 'Resumed', (resumed_at - '0/0')::int8,
     'Restart', (restart_lsn - '0/0')::int8, 'Confirmed', (confirmed_flush_lsn - '0/0')::int8) order by name collate "C"),
   (greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0')::int8
-  from ` + listed + ` left join ` + failoverSlots + ` on slot_name = name and confirmed_flush_lsn >= since`
+  from ` + listed + ` left join ` + failoverSlots + ` on slot_name = name and confirmed_flush_lsn >= since
+  left join ` + resumed + ` on (resumed_in, resumed_name) = (epoch, name)`
 
 	// A consumer that has been sent one transaction again needs all that follow it, or it keeps the older values.
 	AdvanceQuery = `select pg_replication_slot_advance(slot_name, '%[2]s') from ` + failoverSlots + ` where slot_name = %[1]s and not active and confirmed_flush_lsn < '%[2]s'
@@ -47,17 +48,26 @@ const (
 // A listedCopy is an entry of the listing, with the positions of this node's copy if there is one.
 type listedCopy struct {
 	slotSpan
-	Epoch uint64
-	Since cluster.LSN
+	Epoch          uint64
+	Since, Resumed cluster.LSN
+}
+
+// levelMark says that this node's copy has been seen to be no further on than the slot of that epoch's primary, which never goes back.
+// A copy that is further on would jump over commits that follow those which the consumer has just been sent again.
+func levelMark(epoch uint64) string { return fmt.Sprint("holdfast.level.", epoch) }
+
+func (k *Keeper) isLevel(c listedCopy) bool {
+	return c.Resumed == 0 || c.Confirmed <= c.Resumed || pgnode.Exists(k.markPath(c.Name, levelMark(c.Epoch)))
 }
 
 // copyState is how a standby's copies stand. Nil means that no slot is listed.
 type copyState struct {
 	has     []listedCopy
-	lacks   string      // names, with spaces
-	logEnd  cluster.LSN // the standby's
-	since   time.Time   // it has lacked those
-	failure error       // of the last attempt
+	listed  []listedCopy // with those that do not count
+	lacks   string       // names, with spaces
+	logEnd  cluster.LSN  // the standby's
+	since   time.Time    // it has lacked those
+	failure error        // of the last attempt
 	// missed has since when it has lacked each. Slots that come and go beside one do not hide that it cannot be copied.
 	missed map[string]time.Time
 }
@@ -65,11 +75,10 @@ type copyState struct {
 // readCopies counts only those that a consumer could go on with.
 func (k *Keeper) readCopies(ctx context.Context, conn *pgnode.Session) (*copyState, error) {
 	state := &copyState{since: time.Now()}
-	var entries []listedCopy
 	var lacks []string
-	err := conn.Row(ctx, copiesQuery, &entries, &state.logEnd)
-	for _, entry := range entries {
-		if entry.Confirmed != 0 && k.isWhole(entry.slotSpan) {
+	err := conn.Row(ctx, copiesQuery, &state.listed, &state.logEnd)
+	for _, entry := range state.listed {
+		if entry.Confirmed != 0 && k.isWhole(entry.slotSpan) && k.isLevel(entry) {
 			state.has = append(state.has, entry)
 		} else {
 			lacks = append(lacks, entry.Name)
@@ -170,7 +179,15 @@ func (c *slotCopier) sync(ctx context.Context, conn *pgnode.Session, primary clu
 	if err != nil {
 		return err
 	}
-	err = c.DropStrandedSlots(ctx)
+	var level []string
+	for _, slot := range originals {
+		if state.aheadOf(slot) == nil {
+			level = append(level, slot.Name)
+		}
+	}
+	// A copy must have the mark before it moves on, and a new one can get it only afterwards.
+	markLevel := func() error { return c.AddMarks(levelMark(primary.Epoch), level) }
+	err = errors.Join(c.DropStrandedSlots(ctx), markLevel())
 	if after, failure := c.look(ctx, conn); failure != nil || len(after.has) < len(originals) || after.lacksAny() {
 		anchor, failure := c.Replicate(ctx)
 		if failure != nil {
@@ -179,7 +196,15 @@ func (c *slotCopier) sync(ctx context.Context, conn *pgnode.Session, primary clu
 		defer anchor.Close(ctx)
 		err = errors.Join(err, c.placeAnchor(ctx, anchor, originals))
 	}
-	return errors.Join(err, c.withSnapshots(originals, func() error { return syncSlots(ctx, conn) }))
+	return errors.Join(err, c.withSnapshots(originals, func() error { return syncSlots(ctx, conn) }), markLevel())
+}
+
+// aheadOf returns this node's copy, if that is further on than the original.
+func (c *copyState) aheadOf(slot original) *listedCopy {
+	if i := slices.IndexFunc(c.listed, func(own listedCopy) bool { return own.Name == slot.Name && own.Confirmed > slot.Confirmed }); i >= 0 {
+		return &c.listed[i]
+	}
+	return nil
 }
 
 // consult reads the primary's slots, and has it clear what keeps them from being copied.
@@ -196,9 +221,10 @@ func (c *slotCopier) consult(ctx context.Context, upstream cluster.Upstream, sta
 	var remedies []string
 	for _, slot := range originals {
 		// The consumer had confirmed more to the last primary than this one knows of. PostgreSQL stops at such a copy, and leaves the rest.
-		i := slices.IndexFunc(state.has, func(own listedCopy) bool { return own.Name == slot.Name && own.Confirmed > slot.Confirmed })
-		if i >= 0 && c.failure != nil {
-			remedies = append(remedies, fmt.Sprintf(AdvanceQuery, pgconf.Literal(slot.Name), state.has[i].Confirmed))
+		// If the copy was ahead of the last primary too, that one may have sent the consumer something again.
+		own, history := state.aheadOf(slot), upstream.History
+		if own != nil && c.isWhole(own.slotSpan) && len(history) > 1 && pgnode.Exists(c.markPath(slot.Name, levelMark(history[len(history)-2].Epoch))) {
+			remedies = append(remedies, fmt.Sprintf(AdvanceQuery, pgconf.Literal(slot.Name), own.Confirmed))
 		}
 	}
 	// A slot's restart_lsn moves only to such a record, which a server logs every 15 s at most.

@@ -41,14 +41,20 @@ const (
 	// A slot's confirmed position when it was first listed tells it from an earlier one of that name: see listedMark.
 	listed = `(select roname, m[1]::int8 as epoch, m[2] as name, m[3]::pg_lsn as since
   from pg_replication_origin, regexp_match(roname, '^holdfast slot (\d{1,18}) (\w+) ([0-9A-F]{1,8}/[0-9A-F]{1,8})$') m where m is not null) listed`
+	// A slot that has come through a failover also has its confirmed position at the start of the epoch: see levelMark.
+	resumed = `(select roname as resumption, m[1]::int8 as resumed_in, m[2] as resumed_name, m[3]::pg_lsn as resumed_at
+  from pg_replication_origin, regexp_match(roname, '^holdfast resumed (\d{1,18}) (\w+) ([0-9A-F]{1,8}/[0-9A-F]{1,8})$') m where m is not null) resumed`
 	failoverSlots = `(select * from pg_replication_slots
   where failover and not temporary and invalidation_reason is null and confirmed_flush_lsn is not null) slots`
 
-	relistQuery = `with wanted as materialized (
-  select slot_name::text, concat_ws(' ', 'holdfast slot %d', slot_name, coalesce((select max(since) from ` + listed + ` where name = slot_name and name = any (string_to_array(%s, ' '))), confirmed_flush_lsn)) as entry
-    from ` + failoverSlots + ` where %t)
-select array(select slot_name from wanted),
-       (select count(pg_replication_origin_drop(roname)::text) from ` + listed + ` where roname not in (select entry from wanted)),
+	relistQuery = `with slots as materialized (select slot_name::text, confirmed_flush_lsn, slot_name::text = any (string_to_array(%[2]s, ' ')) as known from ` + failoverSlots + ` where %[3]t),
+wanted as materialized (
+  select concat_ws(' ', 'holdfast slot %[1]d', slot_name, coalesce((select max(since) from ` + listed + ` where name = slot_name and known), confirmed_flush_lsn)) as entry from slots
+  union select resumption from ` + resumed + ` join slots on slot_name = resumed_name and resumed_in = %[1]d
+  union select concat_ws(' ', 'holdfast resumed %[1]d', slot_name, confirmed_flush_lsn) from ` + listed + ` join slots on slot_name = name and epoch < %[1]d)
+select array(select slot_name from slots),
+       (select count(pg_replication_origin_drop(roname)::text) from (select roname from ` + listed + ` union all select resumption from ` + resumed + `) present
+         where roname not in (select entry from wanted)),
        (select count(pg_replication_origin_create(entry)) from wanted where entry not in (select roname from pg_replication_origin))`
 
 	// From PostgreSQL 19 on, the last slot's drop ends decoding. A standby's copy is then invalid, and cannot be dropped until there is another slot.
@@ -210,7 +216,7 @@ func (k *Keeper) Relist(ctx context.Context, conn *pgnode.Session) error {
 	}
 	some := len(names) > 0 && gated
 	if some {
-		if err := cmp.Or(k.holdConsumers(), k.AddMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
+		if err := cmp.Or(k.holdConsumers(), k.AddMarks(levelMark(epoch), names), k.AddMarks(seenMark, slices.DeleteFunc(names, isKnown))); err != nil {
 			return err
 		}
 	}

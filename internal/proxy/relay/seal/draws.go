@@ -47,6 +47,8 @@ func (d *Draws) Run(st *effects.Statement, c Circumstances) {
 	switch {
 	case st.Flags&effects.SetsSequence != 0:
 		sequences = AnySequence
+	case st.Flags&effects.Decodes != 0: // its rows too must wait until the quorum has the log so far
+		sequences = AnySequence
 	case st.Namesakes: // to read another tenant's would lock it
 		sequences = AnySequence
 	case c.Unseen && !effects.IsBare(st): // its own DDL may have given it any default, trigger or view
