@@ -58,8 +58,8 @@ A survivor cannot know which of the timelines that it skips the lost nodes have 
 The test stores a file, and offers other content under its name. A refusal shows that the archive keeps what it has. The first plan ended there, but `test -e ... || cp` accepts and keeps. So the name is offered once more with no file behind it:
 success shows that the command did not read. A pipeline that hides its errors passes that too, so a new name without a file must fail. An `archive_library` cannot be tested, and needs the `restore_command`.
 
-A `restore_command` must first fetch the test's file, since a broken one looks like an empty archive. The mark then starts behind the last history that it finds, and the heartbeats carry that to every later primary.
-A command that fails just once, in the middle of that search, still ends it early: PostgreSQL gives failure and absence one exit status. An adopted database has no lost nodes, and archives only if [it is no trial](founding-inherits-nothing.md).
+A `restore_command` must first fetch the test's file, since a broken one looks like an empty archive. One that fails just once still passes for an absence: PostgreSQL gives both one exit status.
+An adopted database was at first spared all this, as it has no lost nodes. It may have had an earlier founding, so every founding now [claims its timelines](timeline-claims.md).
 
 ## Under Patroni
 

@@ -118,7 +118,7 @@ func adoptOpened(ctx context.Context, f *config.File, node engine.Options, order
 		return err
 	}
 	// An agent that is restarted before it has heard would start its server as a trial again.
-	for deadline := time.Now().Add(10 * time.Second); postgres.OrderAfter(node.DataDir) == postgres.Trial && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(10 * time.Second); postgres.IsTrial(node.DataDir) && time.Now().Before(deadline); {
 		time.Sleep(20 * time.Millisecond)
 	}
 	fmt.Println("The cluster is no longer a trial. Its archive and subscriptions begin once you have restarted each agent, the standbys first. Then take a base backup.")

@@ -66,12 +66,20 @@ func GiveOrder(opts engine.Options, order Order) error {
 	return s.Tools.Write(s.DataPath(orderFile), s.orderText(order))
 }
 
-// OrderAfter is the one for what pg_upgrade has made of that data directory.
-func OrderAfter(dataDir string) Order {
-	if pgnode.Exists(filepath.Join(dataDir, trialFile)) {
-		return Trial
+// IsTrial goes by the files alone.
+func IsTrial(dataDir string) bool { return pgnode.Exists(filepath.Join(dataDir, trialFile)) }
+
+// OrderUpgraded gives what pg_upgrade has made of a data directory the place of that one's cluster. A trial stays one, of the same source.
+func OrderUpgraded(opts engine.Options, oldData string) error {
+	if !IsTrial(oldData) {
+		return GiveOrder(opts, Replace)
 	}
-	return Replace
+	tools, err := pgnode.FindTools(opts)
+	if err != nil {
+		return err
+	}
+	servers, _ := os.ReadFile(filepath.Join(oldData, serversFile)) // its source may have been a plain server
+	return errors.Join(tools.Write(filepath.Join(opts.DataDir, serversFile), servers), GiveOrder(opts, Trial))
 }
 
 // born tells the database's files from any copy of them, and is zero if there are none. It outlasts a change of their owner,

@@ -114,7 +114,7 @@ func (u *Upgrade) Primary(ctx context.Context) (timeline uint64, err error) {
 		return 0, err
 	}
 	result, timeline := filepath.Join(u.work, "new"), lastTimeline(u.node.DataDir)
-	if err := postgres.GiveOrder(u.optionsFor(result), postgres.OrderAfter(u.node.DataDir)); err != nil {
+	if err := postgres.OrderUpgraded(u.optionsFor(result), u.node.DataDir); err != nil {
 		return 0, err
 	}
 	if err := setAside(u.node, result); err != nil {

@@ -47,7 +47,8 @@ union all
 select true, format('the subscription %s has synchronous_commit = %s, so a failover can lose its rows; set that option to on', subname, subsynccommit)
 from pg_subscription where subsynccommit not in ('on', 'remote_apply') and not pg_is_in_recovery()
 union all
-select false, format('the archive has refused %s, and taken nothing since', last_failed_wal)
+select last_failed_wal like '%.history', format('the archive has refused %s, and taken nothing since', last_failed_wal)
+  || case when last_failed_wal like '%.history' then ', so no restore reaches this epoch; if the file there is another cluster''s, use another archive or found this one again' else '' end
 from pg_stat_archiver where last_failed_time > coalesce(last_archived_time, '-infinity')
   and exists (select from pg_ls_archive_statusdir() where name = last_failed_wal || '.ready')
 union all
