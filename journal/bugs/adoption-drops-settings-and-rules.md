@@ -13,7 +13,7 @@ Found by a tester, a model.
 
 **What lost.** Refusing until each setting is named would stop every Debian adoption at some twenty lines that `initdb` wrote. A new key for rules that are given up would repeat each line; a comment names it, and leaves the old server's behaviour alone for the way back. Copying the rules to the proxies is not possible, as they have their own hosts.
 
-**Cost.** Debian's `shared_buffers = 128MB` now outranks the agent's default.
+**Cost.** A copy of such a data directory would now write to the real archive, so one whose original is still beside it needs `--trial` or `--replace`. On another host nothing shows that it is a copy. Debian's `shared_buffers = 128MB` now outranks the agent's default.
 
 **Limits.** A file that admits only the server's own host passes, since `initdb` writes that. Lines are compared as text, and not for their order. On the command line only the settings that bear on answers, archive or load a library are refused; the rest may have been for a last look, and are logged.
 

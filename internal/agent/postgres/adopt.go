@@ -106,6 +106,9 @@ func (s *Server) takeOver(ctx context.Context, isCopy bool) error {
 	if err == nil && record.Epoch == 0 { // or else a cluster of one takes its own database back
 		err = s.settleHeritage(ctx, isCopy)
 	}
+	if err == nil && record.Epoch == 0 && !isCopy && s.hasOriginalBeside() {
+		err = s.checkOrder(ctx)
+	}
 	if isCopy && !s.isTrial() {
 		err = errors.Join(err, s.checkTimeline(ctx))
 	}

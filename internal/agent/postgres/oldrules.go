@@ -82,6 +82,9 @@ func (s *Server) checkOldRules(ctx context.Context) error {
 		return err
 	}
 	path := cmp.Or(s.lastCommandLine()["hba_file"], named, usual)
+	if outer == "" && s.isBackup() && !pgnode.Exists(path) { // Patroni names the file in its source's data directory
+		path = usual
+	}
 	old, err := os.ReadFile(path)
 	if err != nil && path != usual {
 		return fmt.Errorf("the rules by which %s admitted its clients cannot be read, so put them there, or an empty file to give them up: %w", s.Opts.DataDir, err)

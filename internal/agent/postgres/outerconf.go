@@ -53,6 +53,18 @@ func (s *Server) outerConf(hasOwn bool) (path string) {
 	return path
 }
 
+// hasOriginalBeside reports whether the server last ran on another data directory, which is still there.
+func (s *Server) hasOriginalBeside() bool {
+	line, _ := os.ReadFile(s.DataPath(lastStartFile)) // it need not exist
+	match := dirArgument.FindSubmatch(line)
+	if match == nil || !filepath.IsAbs(string(match[1])) {
+		return false
+	}
+	original, err := os.Stat(filepath.Join(string(match[1]), controlFile))
+	own, _ := os.Stat(s.DataPath(controlFile)) // it has been read
+	return err == nil && !os.SameFile(original, own)
+}
+
 func (s *Server) takeOverOuterConf(ctx context.Context) error {
 	text, _ := os.ReadFile(s.DataPath(usersConf)) // it need not exist
 	outer := s.outerConf(len(text) > 0)

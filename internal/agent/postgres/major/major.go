@@ -188,7 +188,7 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, rehearsal bool, copyTo func(d
 	if err := u.run(copyTo(old)); err != nil {
 		return err
 	}
-	if err := u.isolate(old, sockets); err != nil {
+	if err := u.isolate(old, sockets, u.old.Version); err != nil {
 		return err
 	}
 	u.say("recovering the copy")
@@ -221,7 +221,7 @@ func (u *Upgrade) upgradeCopy(ctx context.Context, rehearsal bool, copyTo func(d
 		return err
 	}
 	// The new server runs under the old one's settings from the start, so that one which it does not know stops it here.
-	if err := cmp.Or(u.copySettings(ctx, result, found), u.isolate(result, sockets)); err != nil {
+	if err := cmp.Or(u.copySettings(ctx, result, found), u.isolate(result, sockets, u.new.Version)); err != nil {
 		return err
 	}
 	if err := u.run(u.new.Command(ctx, "postgres", "-D", result, "-C", "port")); err != nil {
@@ -267,8 +267,8 @@ func (u *Upgrade) output(cmd *exec.Cmd) ([]byte, error) {
 }
 
 // isolate gives a data directory the node's settings, but keeps its server from the archive, the publishers, the network and the old files.
-// It has no background workers, since an extension's may run jobs elsewhere.
-func (u *Upgrade) isolate(data, sockets string) error {
+// It has no background workers or login triggers, since those may run jobs elsewhere.
+func (u *Upgrade) isolate(data, sockets string, release int) error {
 	settings := map[string]string{"max_replication_slots": "100"}
 	own, _ := os.ReadFile(filepath.Join(data, pgconf.AutoConf)) // it need not exist
 	if _, has := pgconf.Parse(own)["max_replication_slots"]; has {
@@ -282,6 +282,9 @@ func (u *Upgrade) isolate(data, sockets string) error {
 		"synchronous_standby_names": "", "wal_level": "logical",
 		"default_transaction_read_only": "off", "huge_pages": "off",
 	})
+	if release >= pgservices.FirstWithLoginTriggers {
+		settings["event_triggers"] = "off"
+	}
 	for _, name := range []string{"postgresql.conf", pgconf.AutoConf} {
 		text, _ := os.ReadFile(filepath.Join(data, name)) // it need not exist
 		if err := u.old.Write(filepath.Join(data, name), append(text, "\n"+pgconf.Format(settings)...)); err != nil {
