@@ -65,19 +65,18 @@ func (s *Server) prepareFounding(ctx context.Context, settled cluster.Position, 
 	} else if claimed >= epoch {
 		return cluster.EpochTaken(claimed + 1)
 	}
-	if kind == upgradedKind { // no backup leads here, and an earlier upgrade may have archived files of the same names
-		err = s.withdrawOffers()
-	} else {
-		err = a.storeHistories(ctx, from, epoch-1)
+	if kind != upgradedKind {
+		if err := a.storeHistories(ctx, from, epoch-1); err != nil {
+			return err
+		}
+		return s.archive.SkipTo(epoch-1, 0)
 	}
-	if err != nil {
-		return err
-	}
+	// No backup leads here, and an earlier upgrade may have archived files of the same names.
 	control, err := s.ControlData(ctx)
-	if err != nil {
+	if err := cmp.Or(err, s.withdrawOffers()); err != nil {
 		return err
 	}
-	return s.archive.SkipTo(epoch-1, settled, control.Number("Bytes per WAL segment"), kind == upgradedKind)
+	return s.archive.SkipTo(epoch-1, settled.LSN-settled.LSN%cluster.LSN(control.Number("Bytes per WAL segment")))
 }
 
 // checkTimeline refuses a backup that was recovered as a plain server, if its cluster has since archived another timeline of the same number.

@@ -349,22 +349,13 @@ func (k *Keeper) takeOverArchive(flushed cluster.Position, a Settings) (cluster.
 	return mark, nil
 }
 
-// SkipTo moves the mark of a settled server over timelines that need not be offered. With anew, no earlier log need be either.
-func (k *Keeper) SkipTo(timeline uint64, settled cluster.Position, segmentSize uint64, anew bool) error {
+// SkipTo moves the mark over timelines that need not be offered, and over the log before from.
+// A zero mark stays so unless it must pass log: with any other, a file that the server has just archived could be offered again.
+func (k *Keeper) SkipTo(timeline uint64, from cluster.LSN) error {
 	k.work.Lock()
 	defer k.work.Unlock()
-	k.mark, k.known = k.ReadMark()
-	at, end := k.mark.LSN, Settings{SegmentSize: segmentSize}.floor(settled.LSN)
-	if anew {
-		at = end
-	} else if k.known && k.mark.Epoch == 0 { // PostgreSQL's own account is true
-		history, err := k.wal.ReadHistory(settled.Epoch)
-		if err != nil { // the first has no file
-			history = cluster.History{{Epoch: settled.Epoch}}
-		}
-		for at = min(k.wal.OldestKept(), end); at < end && k.isArchived(wal.ArchivedName(history, at, segmentSize)); {
-			at += cluster.LSN(segmentSize)
-		}
+	if k.mark, k.known = k.ReadMark(); k.known && k.mark.Epoch == 0 && from == 0 {
+		return nil
 	}
-	return k.saveMark(cluster.Position{Epoch: timeline, LSN: at})
+	return k.saveMark(cluster.Position{Epoch: timeline, LSN: max(k.mark.LSN, from)})
 }
