@@ -22,6 +22,9 @@ var readBySetting = regexp.MustCompile(`(?is)\d\D+\d|\d{6}|\p{Sc}\d|<.*>|\{.*nul
 // ofPattern matches a class with a range of digits, or a count, in a regular expression.
 var ofPattern = regexp.MustCompile(`\[[^\[\],: ]*0-9[^\[\],: ]*\]|\{\d+,?\d*\}`)
 
+// neverFolded are common functions that are stable in all their forms.
+var neverFolded = setOf("format concat concat_ws")
+
 // floatOperators make a float of integers.
 var floatOperators = setOf("^ |/ ||/")
 
@@ -85,7 +88,7 @@ func (w *walker) foldsSetting(node any) bool {
 			return false
 		}
 		all := allFolded(n.Args)
-		return all && (len(n.Args) > 0 || name == "pi") || slices.ContainsFunc(w.find(name).functions, func(f object) bool {
+		return all && !neverFolded[name] && (len(n.Args) > 0 || name == "pi") || slices.ContainsFunc(w.find(name).functions, func(f object) bool {
 			rest := w.catalog.unit(f.Node).node(f.Node.at(functionRest))
 			return rest != nil && (rest.Flags&immutable != 0 && all || rest.Flags&inlinable != 0 && slices.ContainsFunc(n.Args, isFolded))
 		})
@@ -99,7 +102,13 @@ func (n treeNode) isFolded() bool {
 		!slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.isFolded() })
 }
 
+// noteFolding also finds what may be computed by the session's zone. That decides what an abbreviation means, even to an immutable function.
 func (r *treeReader) noteFolding(n treeNode) {
+	f, builtin := r.functions[n.function]
+	computed := builtin && !f.volatile && !f.stable && !n.isCast && !n.varies
+	if r.node.key() >= firstUserOID && (computed || n.tag == "CONST" && timeTypes[n.dataType]) {
+		r.loader.node(r.node).Traits |= PlansByZone
+	}
 	if n.isFolded() && (n.tag == "COERCEVIAIO" || n.tag == "FUNCEXPR" && r.functionName(n.function) == "quote_ident") {
 		r.loader.node(r.node).Traits |= FoldsSetting
 	}

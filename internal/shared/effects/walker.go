@@ -310,6 +310,9 @@ func (w *walker) finish() Statement {
 		s.Flags, s.Sequences = s.Flags|runsCode|inlinable, append(s.Sequences, 0)
 	}
 	s.RunsCode, s.Lists, s.SetsAny = s.Flags&runsCode != 0, s.Flags&lists != 0, s.Flags&setsAny != 0
+	if !s.RunsCode {
+		w.Traits &^= PlansByZone // a statement's own plan serves one zone anyway
+	}
 	s.SetsSure = len(s.Sets) > 0 && (s.IsSet || w.sureSets == len(s.Sets) && !s.SetsAny)
 	if s.Flags&heldCursor != 0 && (s.RunsCode || len(s.Sets) > 0) {
 		s.Flags |= Exposes // its query runs within the commit, and can turn synchronous_commit off

@@ -28,8 +28,7 @@ const (
 )
 
 // shownBy lists the traits of the code whose plans hold each aspect. Any code's hold the first.
-// A query may read a view, which can have any constant, and the zone also decides what an abbreviation means.
-var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone | effects.PlansQuery | effects.FoldsSetting, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
+var shownBy = [aspects]effects.Traits{ofZone: effects.PlansByZone | effects.FoldsSetting, ofRole: effects.PlansByRole, ofMoment: effects.PlansByMoment}
 
 // codePlans is what a backend's were made under.
 type codePlans struct {
