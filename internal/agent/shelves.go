@@ -101,7 +101,7 @@ func (a *Agent) fetchShelves(ctx context.Context, epoch uint64) (err error) {
 	if !ok {
 		return nil
 	}
-	announced := record.Epoch > 0 && a.shelves.announced.Load() == record.Epoch
+	announced := record.Epoch > 0 && a.shelves.announced.Load() >= record.Epoch
 	end, lacks := m.server.LacksShelves(announced)
 	holders := slices.DeleteFunc(slices.Clone(record.Members), func(member cluster.Member) bool {
 		// A successor may have been stopped before its epoch opened, and the record does not name that one.
@@ -190,7 +190,7 @@ func (c *unloggedCargo) ship(ctx context.Context, heir string) error {
 	c.log.Info("shutting the server down, to keep the files of the unlogged tables")
 	c.shelves.shipping.Store(true)
 	defer c.shelves.shipping.Store(false)
-	epoch, failed := c.published.snapshot().Record.Epoch, c.hasFailedSince(c.term)
+	epoch, failed := c.db.server.Leads(), c.hasFailedSince(c.term) // which may be yet to open
 	c.shelves.taker.Store(nil)
 	c.offer(ctx, shelfOffer{Ends: epoch}, heir)
 	err := c.db.server.ShelveForSuccessor(ctx, func() {
