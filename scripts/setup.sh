@@ -98,7 +98,7 @@ install_conda() {
 }
 
 need_drivers() {
-	need_debian libpostgresql-jdbc-java default-jdk-headless \
+	need_debian libpostgresql-jdbc-java libhikaricp-java default-jdk-headless \
 		python3-psycopg2 python3-psycopg python3-asyncpg python3-sqlalchemy python3-django \
 		python3-pyodbc odbc-postgresql php-cli php-pgsql libdbd-pg-perl ruby-pg ruby-activerecord
 	need_modules

@@ -138,7 +138,8 @@ func (m *mender) askNext(round *pgx.Batch, f *match) int {
 	if f.tail >= f.end {
 		return 0
 	}
-	offsets := make([]int64, min(pagesAtOnce, max(f.Size-f.tail, 0)/m.src.pageSize+1))
+	// Past the length that was listed, each request is twice the last, and so overtakes a file that grows.
+	offsets := make([]int64, min(pagesAtOnce, max(f.Size-f.tail, f.tail-f.Size)/m.src.pageSize+1))
 	for i := range offsets {
 		offsets[i], f.tail = f.tail, f.tail+m.src.pageSize
 	}

@@ -198,6 +198,8 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		_, notLink := os.Readlink(path)
 		var below []sourceFile
 		switch {
+		case notLink == nil && !mayBeLink(entry.Name) && holdsData(entry.Name):
+			return nil, fmt.Errorf("%s is a link, which PostgreSQL does not provide for and a rebuild does not follow; remove it, or use a mount", path)
 		case entry.Name == "pg_wal", entry.Name == controlFile, notLink == nil && !mayBeLink(entry.Name): // such as this host's own place for messages
 			continue
 		case !entry.IsDir:
@@ -219,6 +221,12 @@ func (m *mender) matchDir(ctx context.Context, conn *pgx.Conn, dir string, linke
 		files = append(files, below...)
 	}
 	return files, nil
+}
+
+// holdsData reports whether a path in the data directory is among what the log describes.
+func holdsData(name string) bool {
+	top, _, _ := strings.Cut(name, "/")
+	return slices.Contains([]string{"base", "global", "pg_tblspc", "pg_xact", "pg_multixact", "pg_commit_ts", "pg_twophase", "pg_logical"}, top)
 }
 
 // mayBeLink reports whether PostgreSQL provides for that directory being elsewhere.

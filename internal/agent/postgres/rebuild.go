@@ -120,6 +120,8 @@ func (s *Server) takeStock(ctx context.Context, history cluster.History) (progre
 	switch {
 	case resumed && p.Placed != s.placed(), s.checkStamps(ctx) != nil:
 		return progress{Saved: p.Saved}, nil
+	case !resumed && pgnode.Exists(s.DataPath("backup_label")): // its files are from before the checkpoint in its control file
+		return progress{Saved: p.Saved}, nil
 	case p.Stage == patching, !resumed && pgnode.Exists(s.DataPath(formatFile)):
 		if err := s.survey(ctx, &p, history, settled); err != nil && ctx.Err() == nil {
 			p.Start = wal.Checkpoint{}

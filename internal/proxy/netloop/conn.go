@@ -164,6 +164,9 @@ func (c *Conn) Close() {
 // what the kernel holds.
 func (c *Conn) Abort() { c.release(true) }
 
+// InputEnded reports whether the peer has closed or reset the connection.
+func (c *Conn) InputEnded() bool { return c.readEnded }
+
 // HungUp reports whether the input has ended with the peer's own close, so that all it sent has arrived. After a reset some may be lost.
 func (c *Conn) HungUp() bool { return c.hungUp && !c.foundReset }
 

@@ -131,6 +131,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	}
 	f := ruling.Fail(e, told, s.told != nil, s.client.Torn())
 	s.doom.Seal(f.Doom)
+	if failure.ForWantOfAServer(told) && !w.HasBlock() && s.isClients() && placing.OnlySetsUp(w.query) {
+		s.doom.Seal(failure.SetRefused)
+	}
 	if e = f.Error; f.Ends {
 		s.end(e)
 		return
@@ -162,7 +165,9 @@ func (s *Session) failFrozen(e *wire.Error) {
 	if w.commit.Phase() != replay.Proven {
 		w.takeBackParameters()
 	}
-	w.standAt(w.frozen.Place())
+	if w.standAt(w.frozen.Place()); owed || !ran {
+		s.dropUnnamedAfter(w.journal.In, w.Pos())
+	}
 	w.clock.EndWait()
 	w.out.Discard()
 	w.portals.KeepLocal(&w.portals)

@@ -57,6 +57,10 @@ func (s *Session) checkDeadline(elapsed time.Duration) {
 			return
 		}
 	}
+	if s.abandonedInQueue() {
+		s.terminate()
+		return
+	}
 	if s.kept != nil {
 		s.kept.FollowWait(s.waitSoFar(), elapsed)
 	}

@@ -26,6 +26,18 @@ func (s *Session) Closed() {
 	}
 }
 
+// abandonedInQueue reports whether a request still waits for a server after its statement_timeout, and its client has gone.
+// That client takes it to be over, and may since have written something newer.
+func (s *Session) abandonedInQueue() bool {
+	w := s.w
+	link, tells := s.client.Link().(interface{ InputEnded() bool }) // a kept connection stays open for the work that is left
+	if s.client.Link() != nil && (!tells || !link.InputEnded()) || !s.isClients() || w.started || w.clock.Began() == 0 || w.wait != flow.ForBackend && w.wait != flow.ForPrimary && w.wait != flow.ForPin {
+		return false
+	}
+	limit := s.class.logins.Timeout(&s.settings, "statement_timeout")
+	return limit > 0 && s.r.now-w.clock.Began() > limit
+}
+
 // mayYetCommit reports whether the input that is left could end in a commit that matters.
 func (w *work) mayYetCommit() bool {
 	at := &w.cursor

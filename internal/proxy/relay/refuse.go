@@ -3,6 +3,7 @@ package relay
 import (
 	"holdfast/internal/proxy/relay/exchange"
 	"holdfast/internal/proxy/relay/failure"
+	"holdfast/internal/proxy/relay/frontend"
 	"holdfast/internal/shared/wire"
 )
 
@@ -10,11 +11,20 @@ import (
 func (s *Session) raise(e *wire.Error) {
 	w, told := s.w, s.report(s.request.Word(e))
 	w.out.Add(told.Append(nil))
+	s.dropUnnamedAfter(w.unread(), 0)
 	looksUp := w.Script.LooksUp()
 	w.SkipRequest(w.Script.Active())
 	s.unheard.Lose(w.lost.Raise(&w.Client, e, looksUp))
 	if s.deliver() && !w.journal.Verifying() {
 		s.endJournal()
+	}
+}
+
+// dropUnnamedAfter follows the failure of a batch at a place in its input. A Parse that fails on a server
+// has dropped the unnamed statement, so that no Bind which is meant for the new one runs the old.
+func (s *Session) dropUnnamedAfter(input []byte, place int) {
+	if !s.w.Script.Active() && frontend.ParsesUnnamed(input, place) {
+		s.statements.Put("", nil)
 	}
 }
 

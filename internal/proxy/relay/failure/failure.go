@@ -86,6 +86,12 @@ func StateLost(cause replay.Cause, what string) *wire.Error {
 	return WithSeverity(wire.SeverityFatal, Explained(Because(cause, New(CodeSessionLost, "session state was lost: %s", what)), "", "Connect again."))
 }
 
+// SetRefused ends a session. A server fails only a SET that is wrong, so drivers and pools go on as if theirs had run.
+var SetRefused = StateLost(replay.SessionSettings, "no server was free to change its settings")
+
+// ForWantOfAServer reports whether a request was refused only because it had waited too long.
+func ForWantOfAServer(e *wire.Error) bool { return e.Code == CodeNoPrimary || e.Code == CodeTooMany }
+
 func Limit(what string, limit int) *wire.Error {
 	return New(CodeLimit, "%s exceeds the proxy's limit of %d", what, limit)
 }

@@ -95,3 +95,15 @@ func RunsToItsEnd(bind, input []byte, inBlock bool) bool {
 	}
 	return false
 }
+
+// ParsesUnnamed reports whether the batch that has reached a place in the input has a Parse of the unnamed statement, there or earlier.
+func ParsesUnnamed(input []byte, place int) (parses bool) {
+	for msg := range wire.Messages(input) {
+		parses = parses || msg[0] == wire.Parse && len(msg) > wire.HeaderSize && msg[wire.HeaderSize] == 0
+		if place -= len(msg); place < 0 {
+			break
+		}
+		parses = parses && msg[0] != wire.Sync && msg[0] != wire.Query
+	}
+	return parses
+}

@@ -45,6 +45,14 @@ func Rescues(q *effects.Query, inBlock, logsIn, someWaitForLocks bool) bool {
 	})
 }
 
+// OnlySetsUp reports whether a query changes the session's settings and no data, as drivers and pools do unasked. It may be nil.
+func OnlySetsUp(q *effects.Query) bool {
+	lasts := func(set effects.Setting) bool { return !set.Local && !set.MayBeLocal }
+	return q != nil && !slices.ContainsFunc(q.Statements, func(st effects.Statement) bool {
+		return st.Flags&effects.ResetsAll == 0 && (st.RunsCode || st.Flags&effects.Writes != 0 || !slices.ContainsFunc(st.Sets, lasts))
+	})
+}
+
 // Rescue lets a request that is queued have the spare backend.
 func Rescue(req *pool.Request, sched *pool.Scheduler, now time.Duration) {
 	req.Cancel()
