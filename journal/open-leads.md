@@ -120,3 +120,13 @@ These are open.
 | An overloaded `orm` fleet dropped seven sessions and broke P7 once | Its host withheld 23% of the CPU. Holders of advisory locks are the likely seven |
 | An adopted database keeps Patroni's physical slots, which hold WAL | `assess`, `check` and `status` do not name them, and `pg-upgrade` drops them silently. The manual says to drop them |
 | The demo can say that no transaction was interrupted, beside two errors of 40001 | Two of four runs on the built-in database, on an idle machine. The report counts only within an outage that it has found, and probably misses one as short as 60 ms |
+
+## From drivers on a full pool, and from rebuilds
+
+Testers (models) saw these on commit 18bf6ada, and none has been traced.
+
+- One pgx block got 40001 "shortage of backends" with no fault.
+- `FETCH 2 FROM held; INSERT ...` gets 53300 with the cursor advanced, so a retry skips rows. `CLOSE c; DECLARE c ...` leaves it closed.
+- psqlODBC got 42P05 twice after a refused Describe, and psycopg 3.1.7 got 26000 after a pipeline's prepare was cancelled.
+- PDO twice returned a short result from a scroll cursor, probably after an error that it dropped.
+- `pg_basebackup` of a rebuilt standby failed twice: for a missing segment, and probably for a stale tablespace link.

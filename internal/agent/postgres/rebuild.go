@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
 
 	"holdfast/internal/agent/postgres/archiver"
 	"holdfast/internal/agent/postgres/pgnode"
@@ -45,6 +46,9 @@ func (s *Server) Rebuild(ctx context.Context, upstream cluster.Upstream) error {
 
 func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err error) {
 	began, resumed := time.Now(), pgnode.Exists(s.unfinishedPath())
+	if err := s.checkLinks(); err != nil {
+		return err
+	}
 	p, err := s.takeStock(ctx, upstream.History)
 	if err != nil {
 		return err
@@ -65,6 +69,16 @@ func (s *Server) rebuild(ctx context.Context, upstream cluster.Upstream) (err er
 		return err
 	}
 	defer src.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if src.standby { // a new epoch ends the rebuild if the primary is lost
+		go func(config *pgx.ConnConfig) { cancel(awaitSilence(ctx, config)) }(src.Config)
+	}
+	defer func() {
+		if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			err = fmt.Errorf("the server at %s %w", src.addr, errSilent)
+		}
+	}()
 	control, err := s.ControlData(ctx)
 	if err == nil && !pgnode.Exists(s.unfinishedPath()) {
 		if _, corrupt := control["WARNING"]; !corrupt && control.Number("Database system identifier") != src.system {

@@ -173,6 +173,9 @@ func (s *Server) setRole(epoch, following uint64) {
 func (s *Server) Start(ctx context.Context) error {
 	err := s.Process.Stop(ctx) // waits out what Stop has killed
 	if err == nil {
+		err = s.checkLinks()
+	}
+	if err == nil {
 		err = cmp.Or(s.checkUnshared(), errors.Join(s.checkStamps(ctx), s.slots.MarkSlots()))
 	}
 	if err == nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"holdfast/internal/agent/postgres/pgnode"
 	"holdfast/internal/agent/postgres/wal"
@@ -24,6 +25,8 @@ const (
 	// probePatience is how long a standby holds up the choice if it is silent, or has yet to follow a new primary.
 	probePatience = time.Second
 	probePause    = 200 * time.Millisecond
+	// sourceSilence is how long a standby may not answer, before the rebuild goes on from another source.
+	sourceSilence = 5 * time.Second
 	// sourceLag is how many bytes of log a standby may have left to replay.
 	sourceLag = 64 << 20
 )
@@ -80,6 +83,20 @@ func (src *source) ask(ctx context.Context) error {
 		return fmt.Errorf("the server at %s %w %d", src.addr, errNotInEpoch, up.Epoch)
 	}
 	src.system, src.started = uint64(system), started
+	return nil
+}
+
+var errSilent = errors.New("has fallen silent")
+
+// awaitSilence returns errSilent once a server does not answer. The rebuild's own queries can rightly take any time. Whoever gets an error notices that.
+func awaitSilence(ctx context.Context, config *pgx.ConnConfig) error {
+	for wait.Sleep(ctx, time.Second) == nil {
+		within, cancel := context.WithTimeout(ctx, sourceSilence)
+		err := pgnode.Once(within, config, "select")
+		if cancel(); errors.Is(err, context.DeadlineExceeded) || pgconn.Timeout(err) {
+			return errSilent
+		}
+	}
 	return nil
 }
 

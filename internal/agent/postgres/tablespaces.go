@@ -181,6 +181,16 @@ func (s *Server) makeStamp(dir string) error {
 
 func (s *Server) hasLink(oid string) bool { return isThere(s.DataPath("pg_tblspc", oid)) }
 
+// checkLinks keeps a node whose volume is not mounted from giving up its data, and from copying that volume's files to another.
+func (s *Server) checkLinks() error {
+	for _, link := range append(s.tablespaceLinks(), s.DataPath("pg_wal")) {
+		if target, notLink := os.Readlink(link); notLink == nil && !pgnode.Exists(link) {
+			return fmt.Errorf("%s leads to %s, which is missing; mount its volume, or make it anew and empty if that is lost", link, target)
+		}
+	}
+	return nil
+}
+
 // checkStamps is for a server that has stopped.
 func (s *Server) checkStamps(ctx context.Context) error {
 	s.stamper.busy.Lock()

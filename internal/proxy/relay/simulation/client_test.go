@@ -32,10 +32,11 @@ type client struct {
 	owed      int // ReadyForQuery messages
 	excusedAt time.Duration
 
-	cancelled bool // since it was last idle
-	gone      bool
-	kept      *keptLink // nil if workers do not die
-	struck    bool      // by a worker's death, with something to lose
+	cancelled  bool // since it was last idle
+	setRefused bool // outside a block, for want of a server
+	gone       bool
+	kept       *keptLink // nil if workers do not die
+	struck     bool      // by a worker's death, with something to lose
 	beliefs
 }
 

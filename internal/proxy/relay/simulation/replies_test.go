@@ -330,6 +330,9 @@ func (c *client) rolledBack(x *exchange, status byte) {
 	if x.problem == "08007" {
 		c.giveUp(c.asked[:1])
 	}
+	c.setRefused = c.setRefused || (x.problem == "53300" || x.problem == "57P03") && status == wire.Idle && slices.ContainsFunc(x.statements[x.done:], func(st *statement) bool {
+		return slices.Contains([]shape{setTenant, setByCall, setMemory, setName, resetAll, discardAll}, st.shape)
+	})
 	ends := slices.ContainsFunc(x.statements[x.done:], func(st *statement) bool { return st.shape == commit || st.shape == rollback })
 	begins := slices.ContainsFunc(x.statements[x.done:], func(st *statement) bool { return st.shape == begin || st.shape == beginSnapshot })
 	switch {
@@ -370,7 +373,7 @@ func (c *client) dismissed(e *wire.Error) {
 	c.w.seen["ended by "+e.Code]++
 	atLogin := c.key.PID == 0 && (e.Code == "53300" || (e.Code == "57P03" || e.Code == outOfMemory) && c.faulted())
 	tooSlow := c.scale > 1 && strings.Contains(e.Message, "missed notifications")
-	mayLoseState := c.faulted() || tooSlow || c.cancelled || c.w.seen["ran schema"] > 0
+	mayLoseState := c.faulted() || tooSlow || c.cancelled || c.setRefused || c.w.seen["ran schema"] > 0
 	if !atLogin && (e.Code != "57P01" || !c.w.terminated) && (e.Code != "08006" || !mayLoseState) {
 		c.failf("was ended by %s: %s", e.Code, e.Message)
 	}
