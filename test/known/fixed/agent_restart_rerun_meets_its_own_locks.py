@@ -4,7 +4,7 @@ Steps: two sessions each begin a block, and send a statement that takes 5 s. One
 five jobs with FOR UPDATE SKIP LOCKED, and nobody else uses that table. The primary's agent is stopped and started, as for an upgrade.
 The server goes on running. With CONTROL=1 the agent is not restarted.
 Expected: true and five jobs, or an error.
-Today: false and no jobs, with no error, and COMMIT succeeds. The second run meets the locks of the first, whose backend is still at work.
+Before the fix: false and no jobs, with no error, and COMMIT succeeds. The second run meets the locks of the first, whose backend is still at work.
 Cause: Session.interrupted (internal/proxy/relay/recover.go) and changeOver (epoch.go) skip the fence for a backend of an earlier epoch unless ruling.NeedsVerdict,
 which is false if that backend can commit nothing. But under Patroni it lives on, on the same server, with its locks, until its statement ends.
 """

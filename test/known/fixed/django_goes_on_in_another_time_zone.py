@@ -4,7 +4,7 @@ Steps: the database's time zone is Europe/Berlin, and Django has USE_TZ. A shipm
 while open transactions have every backend for 11 s, and tries again after 53300. It loads the shipment, marks it as booked, and saves it.
 There is no fault. A web process with CONN_MAX_AGE keeps its connection likewise.
 Expected: the shipment is read as due at 12:00 UTC and stays so, as directly, or the worker gets no further than an error.
-Today: it is read as 13:00 UTC, and saved so. Every time is wrong for as long as that connection lives.
+Before the fix: it is read as 13:00 UTC, and saved so. Every time is wrong for as long as that connection lives.
 Cause: the login succeeds with no backend, and Django's own `SET TIME ZONE 'UTC'` behind it gets 53300, which a server never gives to a SET.
 Django keeps the connection, which it has only half set up, and never sends that SET again. Directly 53300 comes only in place of a connection.
 internal/proxy/relay/assign.go and poolreset.go spare only custom settings and the search path. Any other SET queues and is refused like work.

@@ -4,7 +4,7 @@ Steps: a pool has the schema `public` and the level serializable, and otherwise 
 setSchema("tenant") and setTransactionIsolation(READ_COMMITTED), works, and closes its connection while open transactions have every
 backend for 11 s. There is no fault. Afterwards the next request borrows a connection, and inserts an order.
 Expected: the order is in public.orders and ran at serializable, as directly, or that request gets an error.
-Today: it sees no error, its order is in tenant.orders, and it ran at read committed.
+Before the fix: it sees no error, its order is in tenant.orders, and it ran at read committed.
 Cause: close() resets the level by `SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL ...`, which needs a backend and gets
 53300. A server fails that only on a dead connection. HikariCP discards a connection for class 08 and 57P0x, but not for 53300, so it skips
 the rest of the reset and lends the connection as it is. internal/proxy/relay/poolreset.go, answersReset, and assign.go spare

@@ -5,7 +5,7 @@ It boots, and its agent starts before that volume is mounted. The volume, which 
 attach or an operator's `mount -a`. Count the rows through a proxy. Restart that host properly, switch over to it, and count again.
 With CONTROL=1 the volume is mounted before the agent starts.
 Expected: every count is 2,000 or an error. The switchover may be refused.
-Today: reads count 1,000, and so does everybody after the switchover. `status` and `check` say nothing, and the restart does not notice.
+Before the fix: reads count 1,000, and so does everybody after the switchover. `status` and `check` say nothing, and the restart does not notice.
 Cause: the agent takes the bare mount point for an empty disk, and rebuilds the tablespace into it, which moves the node's checkpoint on.
 The mount then hides that copy. Within 2 s, stamp (internal/agent/postgres/tablespaces.go) renews the old volume's stamp without a look at
 what it was, which destroys the only sign. Stamps are compared only at a start (checkStamps). The restamp script does the same.

@@ -4,7 +4,7 @@ Steps: the agents run as PostgreSQL's user, as the packaged unit does. Each node
 A standby boots with that volume not mounted, so the directory is missing and the agent cannot make it. Watch its data directory for 15 s.
 With CONTROL=1 the volume is mounted.
 Expected: "Keeps the data, and tries again until you fix it", as docs/node-failures.md says. No table of that tablespace lands on the data volume.
-Today: the node gives up its sound database, deletes the tablespace's link, and copies the whole tablespace into pg_tblspc on the data volume, which
+Before the fix: the node gives up its sound database, deletes the tablespace's link, and copies the whole tablespace into pg_tblspc on the data volume, which
 need not have room for it and by default holds etcd too. The server refuses that with a PANIC, the copy is deleted, and it all begins again,
 each time reading the whole database from a peer. Where the agent may make the directory, it puts the tablespace under the bare mount point.
 Cause: checkStamps (internal/agent/postgres/tablespaces.go) calls a link that leads nowhere damage. matchDir (mend.go) then calls MakeDir

@@ -5,7 +5,7 @@ agent.dir and the tablespace's volume. As docs/members.md says, start an agent u
 The tablespace's volume there is new and empty (with DISK=old, an older snapshot). Insert 1,000 more rows, and count through a proxy.
 Switch over to that node, and count again. With CONTROL=1 agent.dir survives too.
 Expected: every count is 2,000 or an error. The switchover may be refused.
-Today: the node is a readable, promotable standby at once. Its counts lack rows with no error, and as the primary it lacks them for everybody.
+Before the fix: the node is a readable, promotable standby at once. Its counts lack rows with no error, and as the primary it lacks them for everybody.
 Cause: checkStamps (internal/agent/postgres/tablespaces.go) goes through the stamps that agent.dir has noted, so with no note it checks nothing.
 It does not hold each link in pg_tblspc against the stamp in the data directory, which has the same time. Replay then makes the missing
 directories and files, with zeros for the pages before those that it writes, and the agent stamps the result.

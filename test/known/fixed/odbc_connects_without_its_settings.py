@@ -3,7 +3,7 @@
 Steps: a data source has `ConnSettings = SET ROLE clerk`, and a policy shows a clerk only the first of two orders. The application connects
 while open transactions have every backend. One backend comes free for a moment, and all do 11 s later. There is no fault.
 Expected: the connection fails, or it runs as clerk and sees one order, as directly.
-Today: it opens with no error, runs as the login's own role, and sees both. The same goes for a time zone or any other setting there.
+Before the fix: it opens with no error, runs as the login's own role, and sees both. The same goes for a time zone or any other setting there.
 Cause: psqlODBC sends each such SET as a request of its own, and goes on if it fails, since a server fails only a SET that is wrong.
 The proxy gives it 53300, and then serves the session's next requests as if nothing were missing.
 internal/proxy/relay/assign.go and poolreset.go spare only custom settings and the search path. Any other SET queues and is refused like work.

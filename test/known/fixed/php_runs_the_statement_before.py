@@ -4,7 +4,7 @@ Steps: an old script uses the unnamed statement, `pg_prepare($db, "", $sql); pg_
 call. It deletes order 1 so. The primary crashes while a standby is paused, so there is none for 11 s. Meanwhile the script reads order 2.
 With CONTROL=1 nothing crashes.
 Expected: the read gives its row or fails. On a server, a Parse that fails has dropped the unnamed statement, so pg_execute gets 26000.
-Today: pg_prepare gets 57P03. pg_execute waits for the new primary, runs the old DELETE for order 2, and succeeds.
+Before the fix: pg_prepare gets 57P03. pg_execute waits for the new primary, runs the old DELETE for order 2, and succeeds.
 Cause: as in refused_parse_leaves_the_older_statement: internal/proxy/relay/extended.go, parse.
 """
 

@@ -4,7 +4,7 @@ Steps: with libpq, a session runs `DELETE FROM orders WHERE id = $1` by PQexecPa
 `SELECT ... FROM orders WHERE id = $1` as the unnamed statement, and runs it for order 2 behind a Sync. Open transactions have every
 backend for 11 s. There is no fault. Directly, the Parse is made to fail by a lock and a statement_timeout.
 Expected: order 2 is read, or both requests fail. A server drops the unnamed statement as soon as it gets a Parse, and gives the Bind 26000.
-Today: the Parse gets 53300, and the Bind then runs the old DELETE with the new value. Order 2 is gone.
+Before the fix: the Parse gets 53300, and the Bind then runs the old DELETE with the new value. Order 2 is gone.
 Cause: internal/proxy/relay/extended.go, parse, drops the unnamed statement only once enter has succeeded, or in a failed block.
 A Parse that is refused or cancelled while it waits for a backend or a primary leaves the older one in place.
 """

@@ -4,7 +4,7 @@ Steps: Patroni has the two settings that docs/patroni.md requires, and its own d
 opens a block and inserts 100 rows with RETURNING id. The primary's postmaster is killed, and Patroni starts and promotes that server again, which takes
 some 20 s. Another client then inserts rows. With CONTROL=1 Patroni keeps loop_wait = 1, so that the same outage is over within a few seconds.
 Expected: the second client gets none of the first one's ids.
-Today: it gets about 80 of them. An application that keeps ids after a rollback, as Hibernate's pools do, then uses them twice.
+Before the fix: it gets about 80 of them. An application that keeps ids after a rollback, as Hibernate's pools do, then uses them twice.
 Cause: the old epoch's seal (keepSealing in internal/shared/control/server/seal.go) lives until a new epoch has opened, and its reservations.expire
 goes on. 15 s after the last request it drops the reservation, as soon as the restarted server takes writes. "The record that drops it follows
 in the log every draw that relied on it" no longer holds, since the crash has lost those draws. The next epoch's seal then finds nothing to move.

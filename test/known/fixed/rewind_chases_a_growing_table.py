@@ -4,7 +4,7 @@ Steps: three nodes. The other servers are 10 ms (or RTT_MS) away from the primar
 An application appends 1.5 MB a second (or KB_S) to one table. The primary crashes with a commit that no standby has.
 With CONTROL=1 the application writes as much log, but no table grows.
 Expected: the node is a standby again within 45 s. It has a few pages to undo.
-Today: it stays "rebuilding" for as long as the load lasts, or until it has read to the end of the table's gigabyte, which takes 22 minutes at this
+Before the fix: it stays "rebuilding" for as long as the load lasts, or until it has read to the end of the table's gigabyte, which takes 22 minutes at this
 round trip. Meanwhile the cluster survives no further failure. Any table that grows by more than 8 KiB in a round trip does it: 4 MB a second at 2 ms.
 Cause: askNext (internal/agent/postgres/match.go) reads a file until the source's ends, but sizes each request by the length that the file had when it
 was listed. Beyond that it asks for one page in each round trip. Replay would bring those pages anyway. Copies by comparison use the same code.

@@ -4,7 +4,7 @@ Steps: to free a standby's disk, the operator stops it, moves base/OID of one da
 Switch over to that node. It crashes with a DELETE that no standby has, and that a checkpoint has written out. It is rewound.
 Count the rows through a proxy, switch over to it again, and count. With CONTROL=1 the directory stays where it is.
 Expected: every count is 1,000 or an error. The node, or a switchover to it, may be refused.
-Today: the agent logs "rewound", and the node is a readable, promotable standby on which the lost DELETE still stands, or which has other wrong rows.
+Before the fix: the agent logs "rewound", and the node is a readable, promotable standby on which the lost DELETE still stands, or which has other wrong rows.
 Cause: matchDir (internal/agent/postgres/mend.go) passes over every link but pg_wal and the tablespaces', also one for base or a directory
 in it, and says nothing. So no page below it is fetched, by a rewind or by a copy.
 """

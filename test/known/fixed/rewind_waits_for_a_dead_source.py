@@ -4,7 +4,7 @@ Steps: three nodes. The primary crashes with a commit that no standby has, and b
 That standby's host then falls silent: its processes stop, and its packets are lost. The other two nodes are healthy, and reach each other.
 With CONTROL=1 it falls silent once the rewind has ended. With FAULT=kill its processes die instead, so that their connections are reset.
 Expected: a write succeeds within 45 s (or PATIENCE). The rewind takes under a second.
-Today: every write fails, and the node stays "rebuilding" with no problem reported, until TCP gives up, which took 16 minutes.
+Before the fix: every write fails, and the node stays "rebuilding" with no problem reported, until TCP gives up, which took 16 minutes.
 If the source is frozen and its kernel answers, that is for ever.
 Cause: no query of a rebuild has a time limit (source.ask, source.read, matchInRounds and listFiles in internal/agent/postgres), their sockets have no
 user timeout, and tendServer (internal/shared/cluster/server.go) ends a rebuild only for a new epoch, although the primary knows that the source is down.

@@ -5,7 +5,7 @@ as one does in any backup of over five minutes. Later there is a switchover. The
 Count the rows through a proxy, switch over to that node, and count again.
 With CONTROL=1 no checkpoint comes during the backup.
 Expected: every count is 80,000 or an error. docs/node-failures.md says that the pages that differ are copied.
-Today: the agent logs "rewound", and the node is a readable, promotable standby that lacks commits from the time of the backup. Deleted rows are back,
+Before the fix: the agent logs "rewound", and the node is a readable, promotable standby that lacks commits from the time of the backup. Deleted rows are back,
 with no error, and for everybody once it is the primary.
 Cause: a backup's control file is copied last, and says "in production". So survey (internal/agent/postgres/survey.go) takes it for a crashed primary's, and
 rewinds from the checkpoint in that file. Nothing looks at backup_label, which names the earlier one that the files need, and label overwrites it.
