@@ -28,7 +28,7 @@ They have the name of a backup label of timeline 0, which archives take and no r
 Some of them exist already after a second founding, and the server's archiver cannot tell that from a failure. So the founding stores them itself, eight at a time, and moves the mark past them.
 Without a `restore_command`, a file counts as there if it is refused twice, with another file taken in between. An upgrade stores none and withdraws its earlier WAL, since no backup leads to it.
 
-The first version moved an adopted database's mark too. A new primary offers again whatever lies beyond a mark, so with `test ! -f`, one run in about six had a file refused for good. That mark now stays zero, and the status files say what is stored.
+The first version moved an adopted database's mark too. A new primary offers again whatever lies beyond a mark, so with `test ! -f`, three runs of eight had a file refused for good. That mark now stays zero, and the status files say what is stored.
 
 ## What is left
 

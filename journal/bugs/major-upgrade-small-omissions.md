@@ -11,4 +11,4 @@ Found by a tester, a model.
 
 **Fix.** `initdb` gets `--allow-group-access` if the old directory had it. The new `postgresql.conf` gets room for the subscriptions and ten more; raising it only for `pg_upgrade` would have moved the failure to the first start. From 18 on, the advice has `--missing-stats-only`.
 
-**Test.** The case has the first and the last. The tests have no PostgreSQL 17, so the second was tried by hand.
+**Test.** The case has the first and the last. `TestSubscriptionsGetRoomForTheirOriginsFrom18On` has the second. The tests have no PostgreSQL 17, so that rehearsal was tried by hand.

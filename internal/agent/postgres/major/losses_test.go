@@ -7,6 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"holdfast/internal/agent/engine"
+	"holdfast/internal/agent/postgres/pgconf"
+	"holdfast/internal/agent/postgres/pgnode"
 )
 
 // The report has the form of PostgreSQL 18's for a database of 17, which the tests do not have.
@@ -27,5 +31,20 @@ func TestAWarningOfPgUpgradeStopsTheUpgradeUntilItIsAccepted(t *testing.T) {
 	}
 	if err := (&Upgrade{accepted: []string{"unicode_dependent_rels"}, progress: io.Discard}).accept(found); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestSubscriptionsGetRoomForTheirOriginsFrom18On(t *testing.T) {
+	data, result := t.TempDir(), t.TempDir()
+	if err := os.WriteFile(filepath.Join(data, "postgresql.conf"), []byte("work_mem = 7MB\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for release, want := range map[int]string{17: "", 18: "21"} {
+		u := &Upgrade{node: engine.Options{DataDir: data}, old: pgnode.Tools{Version: 17}, new: pgnode.Tools{Version: release}}
+		err := u.copySettings(t.Context(), result, origin{subscriptions: 11})
+		text, _ := os.ReadFile(filepath.Join(result, "postgresql.conf"))
+		if set := pgconf.Parse(text); err != nil || set["max_active_replication_origins"] != want || set["work_mem"] != "7MB" {
+			t.Errorf("release %d gets %q (error: %v)", release, text, err)
+		}
 	}
 }
