@@ -42,6 +42,8 @@ A table's worker needs no restart: if a failover loses its copy, the state goes 
 
 ## What is left
 
+The event trigger has since closed the first gap. Without it, the gate [stops a worker at its start](bugs/hasty-worker-without-the-trigger.md), which leaves only an option that is lowered under a running worker.
+
 - The gap before the agent acts, for a statement that no proxy has rewritten: a median of 6.6 ms and at most 18 ms in 50 changes, and up to 50 ms for a cluster's first subscription. The change itself has just reached the quorum, so
   replication must fail within the gap. [A row is lost](bugs/subscription-confirms-unsafe-rows.md) if the agent stands still meanwhile. While tables are being synchronised, the gap lasts until the apply worker's transaction ends.
 - Under Patroni, a worker that is [cancelled](bugs/cancelled-worker-confirms.md) or [terminated](bugs/terminated-worker-confirms.md) is protected only if an agent has seen it.

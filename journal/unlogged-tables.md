@@ -3,6 +3,10 @@
 **Problem.** A plain server keeps unlogged tables through an orderly stop. Here every start is a standby's, which empties them, and no standby has their rows.
 A switchover was refused for that. SIGTERM could not be, so each rolling upgrade [lost them](bugs/sigterm-empties-unlogged-tables.md). The refusal had needed three more fixes for what it overlooked.
 
+The first design rewrote them, and the files were its last resort. Now there are [only the files](#the-files-alone).
+
+## The rewrite, and the files beside it
+
 **Rule.** A primary that ends by plan makes them logged, and notes that in the same transaction. Whoever serves next turns them back first.
 The note is in the log with the rows, so it holds for any winner, for a handover that fails, and for an agent that dies between the two. An agent of ea48181 leaves them logged, which loses nothing.
 
@@ -107,3 +111,37 @@ The same tester found that `SET LOGGED` copies a sequence's count of values that
 A standby that is stopped just after such a shutdown, with no successor, may say that the archive could lack commits: once in 5 staggered stops with an archive, and no row was lost.
 A shutdown that takes so long that the standbys depose the primary leaves them without the checkpoint. The old agent then exits with 1.
 If it has exited already, as after a stop of all, only the next primary's log tells of a copy that failed.
+
+## The files alone
+
+**Problem.** Testers found [seven faults of the rewrite](bugs/rewrite-hides-unlogged-rows.md), two of them wrong answers. It changes `xmin`, hides rows from older snapshots, and commits unannounced. None had been found in the files, which also allow prepared locks and any index.
+
+**Rule.** A switchover, a move, a stop and an adoption all keep the files. A primary is killed as before only if no unlogged table has a page, and the server shows each unlogged sequence in the state that its init fork has.
+A checkpoint and the question about room come first, while the traffic flows.
+
+**Cost.** The longest wait of a client that writes a logged table, in seconds, for each of three or four switchovers. PostgreSQL 18 on one host with a disk, on four cores that other tests shared. The two versions ran one after the other, and not alternately.
+
+| Unlogged | 18bf6ada | The files |
+|---|---|---|
+| None | 0.19, 0.17, 0.23, 0.24 | 0.17, 0.19, 0.22, 0.18 |
+| An empty table with a serial key | 0.33, 0.34, 0.34, 0.27 | 0.20, 0.22, 0.20, 0.21 |
+| One row | 0.32, 0.30, 0.32 | 0.48, 0.35, 0.35 |
+| 40 MB | 1.49, 1.60, 1.46 | 0.68, 0.56, 0.44 |
+| 1,030 MB | Refused | 2.80, 2.31, 2.40 |
+
+- The copy takes as long as the link needs, where the rewrite was refused after 5 s. So a switchover over a slow link can pass the clients' 10 s. It is refused only above 2 GB. A timed sample of the link was turned down, since a busy host would refuse at random. To copy ahead and then send the changed pages was not built.
+- Any unlogged row now puts a stop off while too few standbys are up to elect one, unless the election must wait for this node.
+- A standby that does not answer costs the shutdown 2 s. It used to cost up to `wal_sender_timeout`.
+
+**What the files had to learn.**
+
+| Need | How |
+|---|---|
+| Lock holders and open transactions go on, as after a kill | The sessions are halted and cut off before any of them ends |
+| A standby that dies during the shutdown leaves enough votes | The shutdown counts as a planned stand-down, as the kill does |
+| A winner that took the files, failed and won again is no success | It names the epoch when it reports |
+| A winner that is stopped before it opens has the only current files | It keeps them likewise, and the next winner asks every member |
+| [A failed try of a move](bugs/failed-move-empties-unlogged-tables.md) | The home does not follow a far winner before it opens |
+
+**Checked by hand.** A cluster of 18bf6ada was upgraded node by node under an unlogged load through its old proxy, with switchovers in both directions between the releases: 825 of 825 rows, and no error.
+In nine stops of the primary, followed by one or both standbys after 0 to 550 ms, all rows were kept. One reported a loss all the same, since its epoch opened during its shutdown and it took that for a successor's. It now goes by the server's epoch.

@@ -13,6 +13,6 @@ Cases: `slot_jumps_under_its_reader`
 
 **Cost.** If a consumer reads part of the way and then stays away, that standby may copy no other slot until it returns.
 
-**Limit.** This is read from the code, and has no case. A second crash before the consumer has caught up can still move the slot ahead: it clears the statistics, or promotes the copy that is further on. A consumer that skips what is at or before its stored position is safe.
+**Limit.** A second change of primary [could still move the slot ahead](slot-jumps-at-a-second-failover.md).
 
 **Test.** `TestASlotThatHasSentSomethingAgainIsNotAdvanced` in `internal/agent/postgres`.

@@ -9,7 +9,7 @@ Before: it began, and until the agent had noticed, the server counted it as a st
 
 import itertools
 
-from lib import Wire, case, query, value
+from lib import TERMINATE, Wire, case, query, value
 
 
 def steps(db):
@@ -25,7 +25,7 @@ def steps(db):
         wire.ask(query(rename))
         wire.send(query(f'{padding}START_REPLICATION SLOT "{slot}" PHYSICAL {start}'))
         kind = wire.input.read(1)
-        wire.socket.shutdown(2)
+        wire.send(TERMINATE)
         return kind == b"W"
 
     for connect in db.connect, db.server:
