@@ -1,7 +1,7 @@
 # One Query had two values of `statement_timestamp()`
 
 Status: fixed
-Cases: `query_has_two_statement_times`
+Cases: `query_has_two_statement_times`, `query_after_a_failover_has_two_times`
 
 **Found by** a tester, a model, with a checker of clients' records and no fault. Two rows of one Query had different stamps if a `SAVEPOINT`, `LOCK`, `COMMIT` or `EXECUTE` stood between them, and a `DELETE ... WHERE at < statement_timestamp()` removed the row that its Query had just stamped.
 
