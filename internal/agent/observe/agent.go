@@ -238,6 +238,9 @@ func (a *Agent) watch(ctx context.Context) {
 			if a.reign != nil && obstacle != "" {
 				a.reign.end(errors.New(obstacle))
 			}
+			if a.reign != nil {
+				a.reign.hints.note(seen)
+			}
 			trouble = a.trouble(seen, obstacle)
 		})
 		if trouble != logged && trouble != "" {

@@ -39,7 +39,8 @@ type reign struct {
 	granted    map[string]time.Time // when each grantor was last asked with success
 	watermark  watermark
 	witnesses  map[string]bool // the agents that have stored its Rule
-	acceptLoss func()          // while it waits for an operator
+	hints      hintGuard
+	acceptLoss func() // while it waits for an operator
 
 	archiveFindings []control.Finding
 }
@@ -52,6 +53,7 @@ func (a *Agent) lead(ctx context.Context) {
 			continue
 		}
 		r := &reign{Agent: a, server: seen, senders: newSenders(a.cfg.Nodes), quorum: required(seen.rule), witnesses: map[string]bool{}, granted: map[string]time.Time{}}
+		r.hints = hintGuard{oldestXID: seen.oldestXID, reached: map[string]cluster.LSN{}}
 		r.ctx, r.end = context.WithCancelCause(seen.life)
 		stop := context.AfterFunc(ctx, func() { r.end(ctx.Err()) })
 		a.update(func() { a.reign = r })
@@ -73,6 +75,7 @@ func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	for i, n := range r.cfg.Nodes {
 		if n.Name != r.self.Name {
 			chores.Go(func() { r.inquire(i) })
+			chores.Go(func() { r.cleanPages(n) })
 		}
 	}
 	// Asking for epoch zero changes nothing. It comes before the barrier, whose log
@@ -94,6 +97,11 @@ func (r *reign) run(chores *sync.WaitGroup) (err error) {
 	epoch, known, err := r.claim()
 	if err != nil {
 		return err
+	}
+	if last := known.Record; last.Epoch > 0 && last.Timeline != r.server.Timeline {
+		if err := r.skipOIDs(); err != nil {
+			return err
+		}
 	}
 	// Only a barrier after the claim shows that no other node has taken over meanwhile.
 	safe, err := r.barrier()

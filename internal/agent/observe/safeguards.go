@@ -76,7 +76,8 @@ func (a *Agent) markUnreadable(p control.Positions) {
 	collations := a.settings.last().Collations
 	for i, standby := range p.Standbys {
 		theirs := a.reports[standby.Name].settings
-		if theirs.Digest != "" && theirs.Digest != own || theirs.Collations.Difference(collations) != "" || a.locked(standby.Name) || a.misnamed(standby.Name) != "" {
+		exposed := a.reign != nil && a.reign.hints.exposed(standby.Name)
+		if exposed || theirs.Digest != "" && theirs.Digest != own || theirs.Collations.Difference(collations) != "" || a.locked(standby.Name) || a.misnamed(standby.Name) != "" {
 			p.Standbys[i].Unreadable = true
 		}
 	}

@@ -39,8 +39,9 @@ select not standby, coalesce(timeline, 0),
   exists (select from pg_subscription), current_setting('max_prepared_transactions') <> '0',
   concat(pg_conf_load_time(), array(select xmin from pg_db_role_setting where setrole in (0, to_regrole(quote_ident(session_user))))),
   coalesce(regexp_replace(substring(current_setting('primary_conninfo') from $$(?:^| )application_name='?((?:[^'\\ ]|\\.)+)$$), $$\\(.)$$, $$\1$$, 'g'), ''),
-  coalesce(pid, 0), coalesce(sender_host, ''), coalesce(sender_port, 0)::text, coalesce(flushed_lsn - '0/0', 0)::int8
-from t, coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
+  coalesce(pid, 0), coalesce(sender_host, ''), coalesce(sender_port, 0)::text, coalesce(flushed_lsn - '0/0', 0)::int8,
+  (checkpoint_lsn - '0/0')::int8, (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_snapshot_xmin(pg_current_snapshot())::text::int8
+from t, pg_control_checkpoint(), coalesce(pg_read_binary_file('pg_wal/' || lpad(upper(to_hex(timeline)), 8, '0') || '.history', 0, 16777216, true), '') ancestry`
 
 // sighting is what one look at the local server found.
 type sighting struct {
@@ -56,6 +57,8 @@ type sighting struct {
 	flushed    cluster.LSN // of a primary
 	replayed   cluster.LSN // of a standby
 	receiver   receiver    // likewise
+	checkpoint checkpoint
+	oldestXID  uint64 // that is running
 	rule       string
 	quorum     int
 	subscribed bool
@@ -108,7 +111,8 @@ func (s *lookout) query(ctx context.Context) (_ *sighting, err error) {
 	var slept bool
 	err = s.conn.QueryRow(ctx, lookQuery, before.quorum > 0 && !before.waits).
 		Scan(&seen.Primary, &seen.Timeline, &seen.History, &seen.ancestry, &flushed, &replayed, &seen.rule, &slept, &seen.Unsafe, &seen.subscribed, &seen.Prepares, &seen.loaded, &seen.StreamsAs,
-			&seen.receiver.pid, &seen.receiver.host, &seen.receiver.port, (*uint64)(&seen.receiver.flushed))
+			&seen.receiver.pid, &seen.receiver.host, &seen.receiver.port, (*uint64)(&seen.receiver.flushed),
+			(*uint64)(&seen.checkpoint.record), &seen.checkpoint.nextXID, &seen.oldestXID)
 	if err == nil {
 		seen.flushed, err = cluster.ParseLSN(flushed)
 	}
