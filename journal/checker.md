@@ -406,3 +406,23 @@ A second reader found four of the checker's exceptions looser than the manual: t
 
 Of the 294 stand-alone cases, 285 passed on that commit beside a heavy load. Seven could not run for want of PostgreSQL 19, a build without libxml, pg_repack or postgres.js.
 `pool_reset_loads_the_primary` failed, and `lock_holder_ping_answered` gave no verdict. Each passed when it was run once more on quieter cores.
+
+## Under Patroni
+
+A tester, a model, ran [the independent checker](../experiments/checker-patroni/README.md) on commit 18bf6ada with Patroni 3.0.2.
+
+| Run | Server | Faults | With a new epoch | Acknowledged writes | Transactions |
+|---|---|---|---|---|---|
+| Patroni's basic faults, all workloads | 15 | 22 | 19 | 39,077 | 88,580 |
+| Further faults, all workloads but `known` | 18 | 26 | 19 | 24,040 | 67,932 |
+| Partitions, in three runs that were each cut short | 18, 15, 15 | 17 | 6 | 45,962 | 130,549 |
+| `primary_start_timeout` 300, two synchronous standbys, faults of workers and links | 15 | 34 | 17 | 19,146 | 74,499 |
+| Light load, long outages | 15 | 17 | 14 | 36,979 | 106,520 |
+| **All** | | **116** | **75** | **165,204** | **468,080** |
+
+No record had a lost or doubled write, a stale read, a commit that was shown and lost, a wrong verdict, a leaked setting, a shared lock or a missed notification.
+By hand, nothing committed after an 08007 or 57P03 while the agent was down or frozen for 12 s (12 requests), and no write overtook a lock holder in a quick restart in place (15 tries).
+
+The records did have known bugs, [one wrong answer](bugs/rerun-meets-its-locks-under-patroni.md), and [some waits and stalls](open-leads.md#under-patroni).
+Three more bugs were found by hand, and not by the checker: [hints of a lost commit](bugs/patroni-hints-of-a-lost-commit.md), [a leftover file](bugs/patroni-leftover-file.md), and [a sequence that was issued again](bugs/reservation-dropped-after-a-restart.md).
+The workload `hoard` did not catch the last, probably since a busy log is flushed too often.

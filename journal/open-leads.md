@@ -130,3 +130,19 @@ Testers (models) saw these on commit 18bf6ada, and none has been traced.
 - psqlODBC got 42P05 twice after a refused Describe, and psycopg 3.1.7 got 26000 after a pipeline's prepare was cancelled.
 - PDO twice returned a short result from a scroll cursor, probably after an error that it dropped.
 - `pg_basebackup` of a rebuilt standby failed twice: for a missing segment, and probably for a stale tablespace link.
+
+## Under Patroni
+
+From [the checker's runs](checker.md#under-patroni) on commit 18bf6ada, and from reading.
+
+| Lead | What is known |
+|---|---|
+| Waits of up to 19.3 s, nearly all of requests that take locks, and three early 57P03s | On three overloaded cores, and not traced. Under light load no wait passed 10 s in about 108,000 cases, once a workload's own sleep is left out |
+| The cluster did not recover after a partition, three times | Patroni 3.0.2 hung once in its own `txid_current()`, and once in a demotion. The third node that did not rejoin was not traced |
+| `ROLLBACK TO` in an outage left `application_name` reported as before | Once. Probably since savepoint commands only appear to work then |
+| Only Holdfast's own agent has the fixes for `rewind_recopies_template`, `standby_crash_recopies_template` and `stalled_standby_keeps_reads` | Not run under Patroni |
+| A long routed read may hold up a promotion for 30 s | Patroni leaves `max_standby_streaming_delay` at 30 s, and `hot_standby_feedback` off. Not run |
+| Backends that outlived the agent's restart could also exceed `backends`, keep locks after a 40001, and run a `setval` late | Argued from `agent_restart_rerun_meets_its_own_locks`, before its fix |
+| `holdfast status` said "only 1 of 3 agents agree" for 45 s after a partition had healed | It was the barrier that waited |
+
+Not run: Patroni 4 and quorum mode, five nodes, logical consumers, forced failovers and the staged scenarios. `PAUSE` with a switchover was played twice, without a check that it gives no 40001.
