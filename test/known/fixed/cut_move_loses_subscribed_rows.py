@@ -32,8 +32,6 @@ def steps(db):
         db.thaw(home)
 
         publisher.execute("INSERT INTO t VALUES (21)")
-        if not within(20, lambda: db.status().get("serving")):  # on a busy host the home may have moved after all
-            db.hosts.power_on(*EAST)
         wait_for(lambda: db.answer("SELECT max(n) FROM t") == 21, "the subscription did not go on")
         assert (rows := db.answer("SELECT count(*) FROM t")) == 22, f"the cluster has {rows} of 22 published rows"
 
