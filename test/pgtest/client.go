@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// Patience bounds one step. It is well above the proxy's longest hold.
+// Patience is a new client's. It is well above the proxy's longest hold.
 const Patience = 20 * time.Second
 
 // Client is one session. It is not safe for concurrent use, except for Cancel.
@@ -23,6 +23,10 @@ type Client struct {
 	Ended bool
 	// Parameters holds what the server reported at login.
 	Parameters map[string]string
+	// Patience bounds one step.
+	Patience time.Duration
+	// Watch sees each message whole, if it is set.
+	Watch func(pgproto3.BackendMessage)
 
 	conn *pgconn.HijackedConn
 	// notifications come at no fixed place among other replies, so they wait
@@ -54,7 +58,7 @@ func Dial(dsn string, parameters map[string]string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Status: raw.TxStatus, Parameters: raw.ParameterStatuses, conn: raw}, nil
+	return &Client{Status: raw.TxStatus, Parameters: raw.ParameterStatuses, Patience: Patience, conn: raw}, nil
 }
 
 // Close drops the connection without a Terminate.
@@ -75,7 +79,7 @@ func (c *Client) Do(step string) (Replies, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = c.conn.Conn.SetDeadline(time.Now().Add(Patience)) // a closed connection shows in the read
+	_ = c.conn.Conn.SetDeadline(time.Now().Add(c.Patience)) // a closed connection shows in the read
 	written := make(chan struct{})
 	go func() { // a long pipeline fills both directions
 		defer close(written)
@@ -110,10 +114,13 @@ func (c *Client) receive(req request) (Replies, error) {
 		}
 		message, err := c.conn.Frontend.Receive()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return replies, fmt.Errorf("no %s within %v", req.until, Patience)
+			return replies, fmt.Errorf("no %s within %v", req.until, c.Patience)
 		} else if err != nil {
 			c.Ended = true
 			return append(replies, Reply{Type: "EOF"}), nil
+		}
+		if c.Watch != nil {
+			c.Watch(message)
 		}
 		reply := render(message)
 		switch m := message.(type) {
