@@ -882,7 +882,7 @@ A *shape* is a statement without its constants.
 |---|---|
 | Order | Replays go first, and then whoever has waited longest. |
 | Hoarding | The last idle backend is kept from a shape that has an eighth of the share, and from a table on which rarer shapes, or any that wait for its lock, have half of the line. A quarter of the share is kept from pinned sessions, and from slow shapes while there is other work. |
-| Displacing | When a queue has stood still for 100 ms, or the proxy has been over its share for that long, the agent says who waits for a lock. The youngest of those that can start over are cancelled and queued again, behind all others. |
+| Displacing | When a queue has stood still for 100 ms, or the proxy has been over its share for that long, the agent says who waits for a lock. The youngest of those that can start over are cancelled and queued again. While locks are waited for they try one every 300 ms, and two more for each that gets through. |
 | Ending a wait | `COMMIT PREPARED`, `ROLLBACK PREPARED` and signals go first. After a second they get the proxy's *spare*, one backend beyond its share. |
 | Limit | A line keeps no more backends at work on a node than its cores can use. The node's agent says how many of the fleet's are runnable. A request that has held its backend for 250 ms, or up to 1 s on a crowded server, no longer counts. |
 | Refusal | A queue that moves, and still takes half of `queue_timeout`, is cut. A read goes to the primary if no replica that has caught up has a backend. |

@@ -49,4 +49,4 @@ After a loss those are exact, and a read of any other name is refused, as it is 
 A statement with `pg_backend_pid()`, or with a `currval` that its backend lacks, has the right result only if its text is changed. No SQL gives a backend another PID, a `currval` without `setval`, or another `current_query()`.
 So it can only be refused. [That rule](../experiments/unseen-state/refuse-stand-ins.patch) was built again, and fails `audited_insert_loses_currval`:
 an insert of a parent and then of an audited child with `currval` gets 0A000 whenever another session has taken the backend between them. The rows are right without it, and only the stored text differs.
-[The earlier options](bugs/audit-trigger-stores-another-query.md) are on record too.
+[The earlier options](bugs/audit-trigger-stores-another-query.md) are on record too, and why the refusal was later kept after all.

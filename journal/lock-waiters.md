@@ -13,6 +13,7 @@ The youngest waiters that can start over are cancelled, and take the path that a
 Nothing is asked or counted until somebody is starved.
 
 A waiter can start over if a rollback undoes all of it, its client has seen no reply but to a `SET`, and it has waited for longer than it had worked, or worked for under a second.
+It must also be read committed, read no value of a sequence, and have no timeout that the proxy cannot keep: [each of those was a bug](bugs/a-second-run-meets-the-first.md).
 
 A block that has written before it waits cannot. For those, what ends a wait has one backend beyond the share.
 

@@ -4,8 +4,6 @@ Steps: there is no fault. A repeatable-read block's first statement copies a tot
 A third client then commits a new total. Open blocks hold the other backends, and one more client wants one. The lock is then freed, and the block commits.
 Expected: the block has the total of its snapshot, as on a direct connection, or gets an error.
 Before: it is cancelled and run again with a new snapshot, and commits the later total. It likewise succeeds where PostgreSQL gives 40001.
-Cause: internal/proxy/relay/placing/undo.go, MayTakeBack, does not look at the isolation level. A failover refuses the same second run
-(journal/narrower-refusals.md, "Starting repeatable read afresh").
 """
 
 import time

@@ -4,8 +4,6 @@ Steps: on 8 backends, five updates with a statement_timeout of 10 s wait on the 
 6 s later, other clients want every backend for a moment. The rows are freed 13 s after the last update began to wait.
 Expected: each update gets 57014, and nothing is changed.
 Before: all five commit, 3 s after their limit.
-Cause: the proxy cancels waiters to free their backends, and runs them again with the whole timeout (internal/proxy/relay/displace.go).
-docs/connection-budget.md admits it. Nothing bounds how often that happens.
 """
 
 import time

@@ -5,9 +5,6 @@ a row to an audit table with a serial key, and takes the item from the stock. An
 Other clients open transactions until the backends run out, and commit, the latest first. The row is freed. With CONTROL=1 there are no such clients.
 Expected: the line has its order's id, as directly. An error that stores nothing would do too.
 Before: the line is committed with the id of an audit row that was rolled back, and so belongs to another customer's order. No error.
-Cause: internal/proxy/relay/placing/undo.go, UndoesAll and MayTakeBack, take a rollback to undo all but setval. It does not undo
-what the cancelled run's nextval did to currval and lastval. The second run goes back to that backend (pool.go, ask: seqHome), which
-still counts as having the session's values, and currval/request.go, Lend, lends none for a statement that may draw by itself.
 """
 
 import os
