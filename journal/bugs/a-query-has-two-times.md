@@ -16,4 +16,4 @@ Otherwise the Query goes whole, as [one that may call `current_query()`](audit-t
 
 **Wrong guess.** That a refusal could come as late as the other checks of a statement's needs. A refusal waits for the replies to all that has been sent and then runs its step again, and that step gave the backend an `EXECUTE`'s statements each time. The session never ended.
 
-**Left.** `now()` in a Query's first transaction is the time of the proxy's own `BEGIN`, a moment before `statement_timestamp()`, where a server gives both the same value. Only sending every such write with no marker would mend that. Free text that calls the function is not seen.
+**Left.** `now()` in a Query's first transaction is the time of the proxy's own `BEGIN`, a moment before `statement_timestamp()`, where a server gives both the same value. Only a write with no marker escapes that. So a Query goes that way if it stores the one and may then choose rows by the other, and otherwise the two stored values can differ. Free text that calls the function is not seen.

@@ -1,5 +1,7 @@
 package effects
 
+import "slices"
+
 // A server reads the clock once for each message. That is statement_timestamp() in all of a Query's statements, and now() in each
 // transaction that begins within it. So a Query may not be cut between a statement that sees that time and an earlier one that sees any.
 
@@ -68,4 +70,17 @@ func OneTime(statements []Statement, prepared map[string]Clocks) (first, last in
 		}
 	}
 	return min(first, last), last
+}
+
+// mixesClocks reports whether a statement may choose rows by one of now() and statement_timestamp(), after another has stored the other.
+// The two are equal only if the Query itself begins its transaction, and no BEGIN of the proxy's comes ahead of it.
+func mixesClocks(statements []Statement) bool {
+	var stored Clocks
+	return Any(statements, func(st *Statement) bool {
+		mixes := stored&TransactionClock != 0 && st.Clocks&StatementClock != 0 || stored&StatementClock != 0 && st.Clocks&TransactionClock != 0
+		if st.Flags&Writes != 0 {
+			stored |= st.Clocks
+		}
+		return mixes && (st.ReadsRows || slices.ContainsFunc(st.WritesTo, func(t TableChanges) bool { return t.Changes != NewKey }))
+	})
 }

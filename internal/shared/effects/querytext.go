@@ -65,9 +65,10 @@ func tie(statements []Statement) (followed bool) {
 }
 
 // keepWhole takes the statements of a text. If that may not be cut, and would have to be, they become
-// one, as in the body of a DO. With transaction control it is Unparsed, and so commits by itself.
+// one, as in the body of a DO. With transaction control, or if it mixes the clocks, it is Unparsed, and so commits by itself.
 func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[]int) []Statement {
-	if len(statements) < 2 || tie(statements) {
+	mixed := mixesClocks(statements)
+	if len(statements) < 2 || !mixed && tie(statements) {
 		return statements
 	}
 	w := walker{analysis: a, top: &Statement{}}
@@ -83,7 +84,7 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)
 		whole.Connection |= st.Connection
 		whole.Traits, whole.Currvals = whole.Traits|st.Traits&DefersQueryText, append(whole.Currvals, st.Currvals...)
-		if whole.Isolation = max(whole.Isolation, st.Isolation); st.steersTransaction() || st.Flags&CopyIn != 0 {
+		if whole.Isolation = max(whole.Isolation, st.Isolation); mixed || st.steersTransaction() || st.Flags&CopyIn != 0 {
 			whole.Flags |= Unparsed | writes | commits
 		}
 	}

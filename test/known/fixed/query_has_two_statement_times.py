@@ -26,6 +26,9 @@ FORMS = [["PREPARE nothing AS SELECT", f"{ROW}; {NAP}; {between}; {ROW}"] for be
     ["CREATE TEMP TABLE made (at timestamptz DEFAULT statement_timestamp())", f"INSERT INTO made DEFAULT VALUES; {NAP}; LOCK totals; INSERT INTO made DEFAULT VALUES", COPIED],
     [f"{ROW}; {ROW}; {NAP}; LOCK totals; DELETE FROM entries WHERE at < statement_timestamp()"],
     [f"BEGIN; {BEGAN}; {BEGAN}; COMMIT; DELETE FROM entries WHERE at < now()"],
+    [f"{BEGAN}; {BEGAN}; DELETE FROM entries WHERE at < statement_timestamp()"],
+    ["SET work_mem = '7MB'", f"BEGIN; {ROW}; {ROW}; DELETE FROM entries WHERE at > now(); COMMIT"],
+    [f"{ROW}; {ROW}; SELECT 1 / count(*) FROM entries WHERE at <= now()"],
 ]
 WITH_A_STAND_IN = f"{ROW}; {NAP}; SELECT count(*) FROM pg_stat_activity; {ROW}"
 
