@@ -8,8 +8,10 @@ Cases: `block_read_locks_in_another_order`, `block_read_takes_an_escaped_now`
 **Cause.** The block's backend locked the tables in the order of the parse tree's fields, and the server goes by `WITH`, `FROM` and then the columns. And five pieces of code each decided what may mean `now`, by patterns that disagreed: on escapes, on `today00:00`, and on `tomorrow 9am`.
 
 **Fix.** A read of several tables leaves its block only if they are all in one `FROM`, where the order of the text is the server's.
-`sqltext/now.go` alone finds those words, through any quotes and escapes. `MentionsNow` is for where a needless yes costs little: constants, plans and a block's reads. `MayBeNow` also spares prose, for replays. It goes by the server's grammar and no longer by a list of zones: a time can have only one word that is not on a short list.
+`sqltext/now.go` alone finds those words, through any quotes and escapes. `MentionsNow` is for where a needless yes costs little: constants, plans and a block's reads. `MayBeNow` also spares prose, for replays. It goes by the server's grammar: beside a few fixed words, a time can have only a zone.
 
-**Cost.** A block's read with a subquery on another table stays on the primary. A parameter of two words such as `buy now` counts as a time unless its column is known to be no time. Parameters over 256 bytes are now searched too.
+**Wrong guess.** That any one word could be taken for the zone. `right now` then cost a transaction its replay, which a test of the forecast showed. An abbreviation from an operator's own file is therefore missed, unless it looks like the usual ones.
+
+**Cost.** A block's read with a subquery on another table stays on the primary. A parameter such as `just now`, whose other word looks like a zone's abbreviation, counts as a time unless its column is known to be no time. Parameters over 256 bytes are now searched too.
 
 **Tests.** The cases, `TestWhichTablesAReadLocks` and `TestWhatMayMeanNow`.

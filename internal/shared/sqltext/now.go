@@ -18,6 +18,10 @@ var (
 	fillers = strings.Fields(`at on am pm ad bc t z zulu allballs dst
 		sun sunday mon monday tue tues tuesday wed weds wednesday thu thur thurs thursday fri friday sat saturday`)
 
+	// zoneWord matches the abbreviations that PostgreSQL ships, and the names of zones that have neither a slash nor a digit.
+	zoneWord = regexp.MustCompile(`^([a-z]{1,3}t|[a-z]{3,4}[sd]t|` +
+		`bra|cuba|egypt|eire|factory|gb|greenwich|hongkong|iceland|iran|israel|jamaica|japan|kwajalein|libya|mesz|mez|msd|msk|navajo|nz|poland|portugal|prc|roc|rok|singapore|su|turkey|universal|utc|w|wib|wita)$`)
+
 	jsonEscape = regexp.MustCompile(`\\+u00[0-7][[:xdigit:]]`)
 )
 
@@ -108,9 +112,11 @@ func standsAlone(value []byte, start, end int) bool {
 	others := 0
 	for field := range bytes.FieldsFuncSeq(slices.Concat(before, []byte(" "), after), func(c rune) bool { return c <= ' ' || c == ',' }) {
 		words := bytes.FieldsFunc(bytes.ToLower(field), func(c rune) bool { return c < 'a' || c > 'z' })
-		if slices.ContainsFunc(words, func(word []byte) bool { return !slices.Contains(fillers, string(word)) }) {
-			others++
+		words = slices.DeleteFunc(words, func(word []byte) bool { return slices.Contains(fillers, string(word)) })
+		if !bytes.ContainsAny(field, "/0123456789") && slices.ContainsFunc(words, func(word []byte) bool { return !zoneWord.Match(word) }) {
+			return false
 		}
+		others += min(1, len(words))
 	}
 	return others <= 1
 }

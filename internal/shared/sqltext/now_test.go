@@ -13,7 +13,7 @@ func TestWhatMayMeanNow(t *testing.T) {
 		`{"(1,\"now\")"}`: time, `(1,n"o"\w)`: time, `{n\ow}`: time, `(,"n"ow]`: time, `{"at": "\u006eow"}`: time, `{"at": "\tnow"}`: time, `{"a": "{\\now\t}"}`: time,
 		`{"at": "today\tmon Cuba"}`: time, `(Cuba today m"o"n)`: time, `(m"on" Cuba today)`: time, "(some words, today, more words)": time, "\x01{\"at\": \"now\"}": time,
 		"\x00\x00\x00\x01a\x00\x00\x00\x03now": time, "\x00\x00\x00\x41now" + strings.Repeat(" ", 62): time, "{" + strings.Repeat("a b,", 200) + "now}": time,
-		"now is the time": prose, "Well, now, that is news": prose, `{"title": "buy it now"}`: prose,
+		"EST today": time, "today GB-Eire": time, "right now": prose, "buy now": prose, "today_count": prose, "now is the time": prose, "Well, now, that is news": prose, `{"title": "buy it now"}`: prose,
 		"": none, "snow": none, "known": none, "nowhere": none, "todays": none, "no w": none, "\x00\x00\x00\x04snow": none,
 	} {
 		if mentions, may := MentionsNow([]byte(text)), MayBeNow([]byte(text)); mentions != (want >= prose) || may != (want == time) {
