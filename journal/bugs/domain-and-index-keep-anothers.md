@@ -17,6 +17,9 @@ A backend records each. A session that differs is given a backend that agrees wi
 | The traits of functions' plans, as they are | They take any library's function or unlisted built-in for impure. An index on a wrapper of `unaccent` would have needed a backend for each session |
 | Always a new backend for a session that differs | Built first. A class may replace 20 backends a second, so two applications in different zones would have been held to that. Now each keeps its own |
 
+**Forms that the first fix missed.** The generator of random sessions found two: an immutable function that returns `current_schemas()`, and `'ab'::bytea::text` in the check itself, with no function of a user's.
+A computed function that calls anything stable or looks a name up now holds the whole path and the role, and a built-in one on constants holds the settings.
+
 **Cost.** A read of a table with such an index leaves the short path. Sessions that differ are kept on different backends. With `'now'` or a falsely immutable function, each session's use of the table costs a login unless it gets its last backend again, at 20 a second at most. A transaction that changes what matters after it has written can get 40001 once.
 
 **Not covered.** From reading the code: the check of a foreign key, which plans the other table's indexes with no statement naming it; a domain that only a Parse's parameter types name; an operator that the path chooses within such a function; and `USAGE` on a schema that its text names.

@@ -102,11 +102,15 @@ func (n treeNode) isFolded() bool {
 		!slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.isFolded() })
 }
 
+// isComputed reports whether the planner replaces the call of a built-in function by its value.
+func (r *treeReader) isComputed(n treeNode) bool {
+	f, builtin := r.functions[n.function]
+	return builtin && !f.volatile && !f.stable && !n.isCast && !n.varies
+}
+
 // noteFolding also finds what may be computed by the session's zone. That decides what an abbreviation means, even to an immutable function.
 func (r *treeReader) noteFolding(n treeNode) {
-	f, builtin := r.functions[n.function]
-	computed := builtin && !f.volatile && !f.stable && !n.isCast && !n.varies
-	if r.node.key() >= firstUserOID && (computed || n.tag == "CONST" && timeTypes[n.dataType]) {
+	if r.node.key() >= firstUserOID && (r.isComputed(n) || n.tag == "CONST" && timeTypes[n.dataType]) {
 		r.loader.node(r.node).Traits |= PlansByZone
 	}
 	if n.isFolded() && (n.tag == "COERCEVIAIO" || n.tag == "FUNCEXPR" && r.functionName(n.function) == "quote_ident") {

@@ -17,13 +17,14 @@ import (
 type Kept struct {
 	Settings bool // those by which a constant is read or shown
 	Role     bool
+	Path     bool       // all of the search path
 	Moment   bool       // the time, a row or a setting that was read, or anything else that no other session has in common
 	Among    [][]string // for each name that the search path resolves, the schemas that have it
 	// Functions stands for those whose definitions are in them, for Analyzer.Meaning. The server does not notice that one is replaced.
 	Functions []string
 }
 
-// application is a call of a user's function, as the planner sees it.
+// application is a call of a user's function, as the planner sees it. Without one, it stands for a built-in one whose value may follow a setting.
 type application struct {
 	Function nodeID `json:"f"`
 	Given    given  `json:"g,omitempty"`
@@ -61,10 +62,19 @@ func (l *loader) addPlannedTree(node nodeID, tree []byte, holders ...nodeID) {
 
 // noteApplied takes a node of a stored tree that has been read to its end.
 func (r *treeReader) noteApplied(n treeNode) {
-	if id := userNode(ofFunction, max(n.function, n.operator), functionCall); id != 0 {
+	id := userNode(ofFunction, max(n.function, n.operator), functionCall)
+	if id != 0 {
 		r.applied = append(r.applied, application{id, givenOf(n.args, func(arg treeNode) bool { return !arg.varies })})
 	}
+	// The functions that turn values into text are labelled immutable, and a stable operator may be inlined as one.
+	shows := !n.varies && (n.tag == "COERCEVIAIO" || r.functions[n.operator].stable) || r.isComputed(n)
+	if shows || id != 0 && slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.varies && !shownAlike[arg.dataType] }) {
+		r.applied = append(r.applied, application{})
+	}
 }
+
+// shownAlike are the types of booleans, integers, numeric and text.
+var shownAlike = map[uint32]bool{typeBool: true, 20: true, 21: true, 23: true, 1700: true, typeText: true, typeVarchar: true}
 
 // noteApplied takes a call in the text of an SQL function.
 func (w *walker) noteApplied(call *pg.FuncCall) {
@@ -106,7 +116,7 @@ func (w *walker) settleKept(applied []application, switching, running []*node) *
 	// The first to need them may be a function that has settings or a role of its own.
 	chooses := slices.ContainsFunc(k.Among, func(schemas []string) bool { return len(schemas) > 1 })
 	for _, function := range switching {
-		k.Moment = k.Moment || slices.ContainsFunc(function.Switches, func(s Switch) bool { return chooses || s.Name == "role" && k.Role })
+		k.Moment = k.Moment || slices.ContainsFunc(function.Switches, func(s Switch) bool { return chooses || k.Path || s.Name == "role" && k.Role })
 	}
 	k.Moment = k.Moment || k.Settings && slices.ContainsFunc(running, func(n *node) bool { return n.Traits&hasSetClause != 0 })
 	if k.Functions = sortedOnce(k.Functions); len(k.Functions) == 0 {
@@ -116,6 +126,10 @@ func (w *walker) settleKept(applied []application, switching, running []*node) *
 }
 
 func (k *keeping) apply(call application) {
+	if call.Function == 0 {
+		k.Settings, k.Functions = true, append(k.Functions, functionMark)
+		return
+	}
 	u := k.catalog.unit(call.Function)
 	if u == nil || k.seen[call] {
 		return
@@ -139,7 +153,9 @@ func (k *keeping) compute(function *node) {
 			k.noteFunction(u.node(u.ID.at(functionRest)))
 		}
 		k.Moment = k.Moment || readsRelation(f) || f.Flags&impure != 0 || len(f.Gets)+len(f.GetsOwn) > 0
-		k.read(n, f)
+		if calls := k.read(n, f); calls || f.Traits&AsksSchema != 0 || slices.Contains(f.Uses, looksUpNames) {
+			k.Path, k.Role = true, true
+		}
 	})
 }
 
@@ -187,7 +203,8 @@ func readsRelation(f *facts) bool {
 }
 
 // read takes the text of a body, which is parsed under the session's settings and search path.
-func (k *keeping) read(body *node, f *facts) {
+// It reports whether that may call a stable built-in function, whose value can follow anything of the session's.
+func (k *keeping) read(body *node, f *facts) (callsStable bool) {
 	k.Moment = k.Moment || f.Traits&PlansByMoment != 0
 	bare := map[string]bool{}
 	s := sqltext.Scanner{Text: []byte(body.SQL + body.PLpgSQL)}
@@ -195,6 +212,11 @@ func (k *keeping) read(body *node, f *facts) {
 	for t := s.Code(); t.Kind != sqltext.End; previous, t = t, s.Code() {
 		if k.Role = k.Role || s.Is(t, "current_user", "session_user", "current_role", "user"); t.IsName() && !s.Is(previous, ".") {
 			bare[s.Name(t)] = true
+		}
+		k.Path = k.Path || s.Is(t, "regclass", "regtype", "regproc", "regprocedure")
+		if s.Is(t, "(") && previous.IsName() {
+			name := s.Name(previous)
+			callsStable = callsStable || k.catalog.stable[name] && !neverFolded[name] && !slices.Contains(pureBuiltins, name)
 		}
 	}
 	homes := map[string][]string{}
@@ -206,6 +228,7 @@ func (k *keeping) read(body *node, f *facts) {
 	for _, schemas := range homes {
 		k.Among = append(k.Among, sortedOnce(schemas))
 	}
+	return callsStable
 }
 
 // FindsAmong returns those of one of Kept.Among to which a search path leads, in its order, and whether the role has a say in that.

@@ -151,7 +151,9 @@ type node struct {
 }
 
 // acts reports whether the node does anything beside setting others off.
-func (n *node) acts() bool { return n.Flags != 0 || n.Traits&(FoldsSetting|PlansByZone) != 0 || n.hasCode() }
+func (n *node) acts() bool {
+	return n.Flags != 0 || n.Traits&(FoldsSetting|PlansByZone) != 0 || n.hasCode()
+}
 
 // Keys match whatever their case, and none may change its type while proxies and agents of two builds run together. "t" has been a number.
 type unit struct {

@@ -21,9 +21,10 @@ type keptChoice struct {
 	Choice
 }
 
-// hold is one thing that they can hold. For the search path it has the schemas among which that chooses, and ofSettings.
+// hold is one thing that they can hold. It is an Aspect, or all of the search path, or the schemas among which that chooses.
 type hold struct {
 	of    Aspect
+	path  bool
 	among []string
 }
 
@@ -45,6 +46,9 @@ func (r *Request) holds(stmts []effects.Statement) iter.Seq2[string, hold] {
 					return
 				}
 			}
+			if k.Path && !yield("path", hold{path: true}) {
+				return
+			}
 			for _, schemas := range k.Among {
 				// With one schema, the path decides only whether the name is found at all. That is not worth a backend for each SET LOCAL.
 				if (len(schemas) > 1 || r.pathForTypes(stmts) != UnknownChoice) && !yield("\x00"+strings.Join(schemas, "\x00"), hold{among: schemas}) {
@@ -64,6 +68,8 @@ func shapesValues(name string) bool {
 // valueOf identifies the session's, as the statements will find it.
 func (r *Request) valueOf(h hold, stmts []effects.Statement) uint64 {
 	switch {
+	case h.path:
+		return r.pathForTypes(stmts)
 	case h.among != nil:
 		path := r.Server.Path()
 		found, byRole := r.Analyzer.FindsAmong(h.among, path)
