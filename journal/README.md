@@ -98,6 +98,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Data directories that a tool has left unfinished](unfinished-directories.md)
 - [Unlogged tables through planned work](unlogged-tables.md)
 - [An archive that pg_receivewal fills](streamed-archive.md)
+- [A founding claims its timelines](timeline-claims.md)
+- [Defaults that needed a manual step](unsafe-defaults.md)
 - [Under Patroni, whose WAL sender is it?](patroni-senders.md)
 - [Three races under Patroni: ours, or Patroni's?](patroni-alone.md)
 
@@ -116,6 +118,7 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [What a session sees of itself, and PostgreSQL's regression suite](introspection.md)
 - [Logging in without a password list](login.md)
 - [Logins that leave the proxy no key](vouched-logins.md)
+- [The Unix socket](unix-socket.md)
 - [A major upgrade as one command](major-upgrade.md)
 - [Who the client is, and how many there are](connection-limits.md)
 - [A credential for proxies](proxy-credential.md)
@@ -179,6 +182,8 @@ and the corners that a fixed one's file names as left. [The gate](data-gate.md) 
 - [Tests and promises that had been eased](loosened-tests.md)
 - [Each limit at ten times its size](tenfold-limits.md)
 - [Testing against a direct connection](differential-testing.md)
+- [Random sessions on shared backends](generated-sessions.md)
+- [Random transactions across a failover](generated-replays.md)
 - [Simulating the relay from the clients' side](simulation.md)
 - [How long the tests take](ci-time.md)
 - [Rare failures of the tests](rare-failures.md)
