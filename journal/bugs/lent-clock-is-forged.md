@@ -18,6 +18,9 @@ The proof covered a backend, and not a transaction. And the schema's `now()` rai
 
 A trigger's stamp still has to be read from a reply. It is held between the transaction's time and the present, and `json_strip_nulls` now ends a value's trail.
 
+Two more came to light in a loop of the cases beside load, where 3 of 31 runs of one got a needless 40001. A new primary's agent wrote the secret's file only after its promotion, and a replay could come first.
+A standby now has the file too. And an empty file, as on a full disk, no longer counts as a secret.
+
 **Turned down.** A function of the agent's could have bound the proxy's proof to the transaction, with no wait. But that proof would serve again if it leaked, and a role can have bound values shown in its errors with `log_parameter_max_length_on_error`.
 Removing the schema would have failed every block with an `updated_at` trigger that has seen its time.
 

@@ -118,6 +118,20 @@ var stamping = []generating{
 		admin: "create function moment() returns timestamptz language sql stable as 'select now()'"},
 }
 
+// A replay can come before anything that its new primary's agent does.
+func TestAStandbyIsReadyToLendTheClock(t *testing.T) {
+	eachRig(t, func(t *testing.T, r *rig) {
+		for _, node := range r.Standbys(t) {
+			testkit.Eventually(t, node.Name+" has the secret", func() error {
+				if pgtest.Exec(t, node.DSN, "select 1 from pg_ls_dir('pg_stat_tmp') file where file = 'holdfast_ddl'") == nil {
+					return errors.New("not yet")
+				}
+				return nil
+			})
+		}
+	})
+}
+
 func TestTheClockIsLentOnlyWhereItIsInstalled(t *testing.T) {
 	eachRig(t, func(t *testing.T, r *rig) {
 		admin, client := pgtest.Connect(t, r.DSN(0)), pgtest.Connect(t, r.DSN(0))

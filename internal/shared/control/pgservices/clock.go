@@ -15,8 +15,9 @@ var (
 	// lentBody gives what follows a proof that holds, or else NULL. Any role can set the path and the setting, so it never fails.
 	// The second digest is that of a proxy of the release before, whose LendClock counts on an error for a proof that is not taken.
 	lentBody = spellClock(`select lent from current_setting('SETTING', true) proof, substr(proof, 65) lent where case when lent <> '' then exists (
-    select from unnest(array[concat(' clock ', pg_backend_pid(), ' ', encode(timestamptz_send(now()), 'hex')), concat(' time ', pg_backend_pid())]) scope
-    where left(proof, 64) = encode(sha256(convert_to(pg_read_file('SECRET_FILE', 0, SECRET_LENGTH, true) || scope || ' ' || lent, 'SQL_ASCII')), 'hex')) end`)
+    select from unnest(array[concat(' clock ', pg_backend_pid(), ' ', encode(timestamptz_send(now()), 'hex')), concat(' time ', pg_backend_pid())]) scope,
+      pg_read_file('SECRET_FILE', 0, SECRET_LENGTH, true) secret
+    where length(secret) = SECRET_LENGTH and left(proof, 64) = encode(sha256(convert_to(secret || scope || ' ' || lent, 'SQL_ASCII')), 'hex')) end`)
 
 	// clockState takes that, and tells whether all of the schema is there, and whether any of it is.
 	clockState = spellClock(`(select count(*) = 5 and bool_or(prosrc = $2) from pg_proc

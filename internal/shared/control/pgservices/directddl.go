@@ -39,6 +39,7 @@ const (
 	secretFile   = "pg_stat_tmp/holdfast_ddl"
 	secretLength = 26
 	writeSecret  = `do $$ begin
+  if starts_with(pg_read_file('` + secretFile + `', 0, 99, true), current_setting('holdfast.secret')) then return; end if; -- a reader would find it empty meanwhile
   execute format('copy (select current_setting(''holdfast.secret'')) to %L', current_setting('data_directory') || '/` + secretFile + `');
 exception when insufficient_resources or undefined_file or io_error then null; -- the trigger then holds more, or trusts holdfast.node
 end $$`
@@ -46,6 +47,14 @@ end $$`
 
 // DDLSecret implements server.Triggered.
 func (s *Services) DDLSecret() string { return s.ddlSecret }
+
+// givingSecret writes that file. A standby has it too, since replays that are lent their time can come ahead of WatchDDL.
+func (s *Services) givingSecret() *pgx.Batch {
+	var batch pgx.Batch
+	batch.Queue("select set_config('holdfast.secret', $1, true)", s.ddlSecret)
+	batch.Queue(writeSecret)
+	return &batch
+}
 
 // WatchDDL implements server.Triggered.
 func (s *Services) WatchDDL(ctx context.Context, announce func([]server.DirectDDL) error) error {
@@ -60,10 +69,7 @@ func (s *Services) WatchDDL(ctx context.Context, announce func([]server.DirectDD
 		return err
 	}
 	defer conn.Close(ctx)
-	var batch pgx.Batch
-	batch.Queue("select set_config('holdfast.secret', $1, true)", s.ddlSecret)
-	batch.Queue(writeSecret)
-	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+	if err := conn.SendBatch(ctx, s.givingSecret()).Close(); err != nil {
 		return err
 	}
 	var asked time.Time

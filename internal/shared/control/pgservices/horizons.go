@@ -33,10 +33,11 @@ type xidHorizons struct {
 const horizonQuery = `select pg_postmaster_start_time(), (replayed - '0/0')::int8, (age('3'::xid)::int8 + 3) & 4294967295
 from (select pg_last_wal_replay_lsn() where pg_is_in_recovery() offset 0) standby (replayed)`
 
-// follow notes a horizon for about each spacing of the log, while the server is a standby.
-func (h *xidHorizons) follow(ctx context.Context, pool *pgxpool.Pool) {
+// follow notes a horizon for about each spacing of the log, while the server is a standby. For each run of that, it calls prepare until it succeeds.
+func (h *xidHorizons) follow(ctx context.Context, pool *pgxpool.Pool, prepare func() error) {
 	const spacing, shortest, longest, elsewhere = 256 << 10, 20 * time.Millisecond, 250 * time.Millisecond, time.Second
 	var last control.LSN
+	var prepared time.Time
 	var streams <-chan struct{} // while the server does not answer as a standby
 	for pause := shortest; ; {
 		select {
@@ -51,7 +52,9 @@ func (h *xidHorizons) follow(ctx context.Context, pool *pgxpool.Pool) {
 			pause, streams = min(2*pause, elsewhere), h.streams
 			continue
 		}
-		h.add(started, now)
+		if h.add(started, now); !started.Equal(prepared) && prepare() == nil {
+			prepared = started
+		}
 		streams = nil
 		pause, last = min(max(pause*spacing/time.Duration(max(1, now.replayed-last)), shortest), longest), now.replayed
 	}

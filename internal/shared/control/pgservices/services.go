@@ -105,7 +105,7 @@ func NewAmended(admin *pgx.ConnConfig, amend func(*pgx.ConnConfig)) *Services {
 	s.endings.Run = s.listEndings
 	s.terminates.looks.Run, s.terminates.databases = s.countTerminates, map[string]terminated{}
 	s.horizons.streams = make(chan struct{})
-	go s.horizons.follow(ctx, s.general)
+	go s.horizons.follow(ctx, s.general, func() error { return s.general.SendBatch(ctx, s.givingSecret()).Close() })
 	go s.followTerminates(ctx)
 	return s
 }
