@@ -243,6 +243,9 @@ func (s *Session) supply(stmts []effects.Statement) bool {
 		return false
 	case st.Kind == effects.Prepare && target == nil && !s.take(flow.RefuseWith(limits.Statements(s.r.cfg.MaxStatements, &s.statements))):
 		return false
+	case st.Kind == effects.Prepare && target != nil:
+		s.backend.statements.Occupy((*preparing)(s), st.Name, target)
+		return true
 	case st.Kind == effects.Execute && target != nil:
 		return s.effectsOf(target) != nil && s.keptItsColumns(target) && s.enter(nil, s.executes(st), nil) && s.mirrorToRun(st.Name, target)
 	}

@@ -172,7 +172,7 @@ func (b *Set) Ensure(to Link, st *session.Statement, role exchange.Role) bool {
 // Mirror makes the backend agree with the session on one name, for SQL that
 // uses it: the backend may have another client's statement there. st is the session's, or nil.
 func (b *Set) Mirror(to Link, name string, st *session.Statement) {
-	if p := b.byName[name]; p != nil && !p.doubted && !p.barred && p.st == st {
+	if b.mirrors(name, st) {
 		return
 	}
 	b.makeRoom(to, name, exchange.Support)
@@ -180,6 +180,22 @@ func (b *Set) Mirror(to Link, name string, st *session.Statement) {
 		to.Parse(name, st, exchange.Support)
 		b.KeepUnderOwnName(to, name, st)
 	}
+}
+
+var empty = session.Own("")
+
+// Occupy is Mirror for a PREPARE that must fail because the session has st under that name. Its text need no longer be valid.
+func (b *Set) Occupy(to Link, name string, st *session.Statement) {
+	if b.mirrors(name, st) {
+		return
+	}
+	b.Mirror(to, name, empty)
+	b.MayStillHave(name)
+}
+
+func (b *Set) mirrors(name string, st *session.Statement) bool {
+	p := b.byName[name]
+	return p != nil && !p.doubted && !p.barred && p.st == st
 }
 
 // KeepUnderOwnName notes that the backend has a statement under the client's name for it. One

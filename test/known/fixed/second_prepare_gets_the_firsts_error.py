@@ -2,8 +2,8 @@
 
 Steps: a session prepares a query of a table, and drops the table. Others take its backend. It prepares another query under that name.
 Expected: 42P05, as directly.
-Today: 42P01, for the dropped table.
-Cause: Set.Mirror (internal/proxy/relay/prepared/set.go) parses the first statement on the backend so that the server refuses the second, and that Parse fails.
+Before: 42P01, for the dropped table.
+Cause: the proxy parsed the first statement on the backend so that the server refuses the second, and that Parse failed.
 """
 
 from lib import case, failed
