@@ -144,5 +144,6 @@ From [the checker's runs](checker.md#under-patroni) on commit 18bf6ada, and from
 | A long routed read may hold up a promotion for 30 s | Patroni leaves `max_standby_streaming_delay` at 30 s, and `hot_standby_feedback` off. Not run |
 | Backends that outlived the agent's restart could also exceed `backends`, keep locks after a 40001, and run a `setval` late | Argued from `agent_restart_rerun_meets_its_own_locks`, before its fix |
 | `holdfast status` said "only 1 of 3 agents agree" for 45 s after a partition had healed | It was the barrier that waited |
+| `TestAWriterIsReplayedOnlyOnceItsServerHasEnded` got 40001 (`locks_lost`) after the kill of the primary's server | Twice, on commit 8ea99784 at a load average of about 250. In the run whose log was kept, the failover took 12.5 s. The cause was not traced |
 
 Not run: Patroni 4 and quorum mode, five nodes, logical consumers, forced failovers and the staged scenarios. `PAUSE` with a switchover was played twice, without a check that it gives no 40001.

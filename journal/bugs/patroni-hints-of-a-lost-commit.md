@@ -23,6 +23,7 @@ The harm needs a page that was last changed before the last common checkpoint be
 **Fix.** `internal/agent/observe/hints.go`. The primary's agent asks the standby's server, so the standby's agent may be older.
 
 **Cost.** For each checkpoint that a writing transaction outlasts, the standbys write their dirty pages at full speed, all at the same time, and the primary takes the reads meanwhile. That was not timed on a large `shared_buffers`.
+It was also seen after a switchover, probably since the agent's own barrier outlasted the promotion's checkpoint.
 
 **Left.** The agent looks every 25 ms, and a proxy sends a read before it has the answer to its frontier request. So a read can still come between the checkpoint and the standby's closing. The open case makes that sure by pausing the agent, which widens it to the lease. A direct reader can come until the restartpoint is done.
 Closing the standbys before the checkpoint ends would mean during all of it, which is most of the time. The third option is the way to end this.
