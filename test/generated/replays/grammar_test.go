@@ -20,6 +20,23 @@ var (
 	constant    = regexp.MustCompile(`«(.*?):(\w+)»`)
 )
 
+// themes are families of alternatives. A program favours a few, so that their forms meet more often than by chance.
+var themes = map[string]*regexp.Regexp{
+	"sets":       regexp.MustCompile(`\{set\}|\{values\}|generate_series|unnest`),
+	"row limits": regexp.MustCompile(`Execute \S+ (1|\{limit\})`),
+	"upserts":    regexp.MustCompile(`\{upsert\}|\{merge\}`),
+	"subqueries": regexp.MustCompile(`\(select|\{int\}|\{selected\}`),
+	"CTEs":       regexp.MustCompile(`^with `),
+	"windows":    regexp.MustCompile(`\{(window|aggregate|selected|outer|overv)\}| over \(|_agg\(`),
+	"currval":    regexp.MustCompile(`currval|lastval|\{id\}`),
+	"clocks":     regexp.MustCompile(`\{time\}|\{clock\}|^(at|made)\b|(clock|statement)_timestamp`),
+	"shapes":     regexp.MustCompile(`\{wrapped\}|\{outer\}|returning (t|old)`),
+	"updates":    regexp.MustCompile(`^\{(update|delete|cond)\}| for \{strength\}`),
+	"reading":    regexp.MustCompile(`^\{(read|nothing)\}|^select \{(list|fresh)\}|^\{inblock\} ;;`),
+	"escapes":    regexp.MustCompile(`\{(string|text|letter)\}|E'|U&`),
+	"triggers":   regexp.MustCompile(`\{before\}`),
+}
+
 // deepest is the depth from which a derivation takes each rule's first alternative.
 const deepest = 12
 
@@ -49,6 +66,7 @@ type deriver struct {
 	barred        []string // marks that may not be drawn
 	target, other string
 	letter        string // outside ASCII, in the client's encoding
+	themes        []string
 	keys, names   int
 	plainness     int // the percentage of rules that keep to their first alternative
 	plain         map[string]bool
@@ -71,13 +89,7 @@ func (d *deriver) derive(rule string, depth int) string {
 		defer func(target, other string) { d.target, d.other = target, other }(d.target, d.other)
 		d.aim()
 	}
-	if _, decided := d.plain[rule]; !decided {
-		d.plain[rule] = d.IntN(100) < d.plainness
-	}
-	chosen := grammar[rule][0]
-	if drawn := pick(d.Rand, grammar[rule]...); depth < deepest && !d.plain[rule] && !slices.ContainsFunc(drawn.marks, d.bars) {
-		chosen = drawn
-	}
+	chosen := d.choose(rule, depth)
 	d.names++
 	name := fmt.Sprint("x", d.names)
 	return nonterminal.ReplaceAllStringFunc(chosen.text, func(symbol string) string {
@@ -102,7 +114,32 @@ func (d *deriver) derive(rule string, depth int) string {
 	})
 }
 
-func (d *deriver) bars(mark string) bool { return slices.Contains(d.barred, mark) }
+func (d *deriver) choose(rule string, depth int) alternative {
+	if _, decided := d.plain[rule]; !decided {
+		d.plain[rule] = d.IntN(100) < d.plainness
+	}
+	var allowed, favoured []alternative
+	for _, a := range grammar[rule] {
+		if slices.ContainsFunc(a.marks, func(mark string) bool { return slices.Contains(d.barred, mark) }) {
+			continue
+		}
+		allowed = append(allowed, a)
+		if slices.ContainsFunc(d.themes, func(theme string) bool { return themes[theme].MatchString(a.text) }) {
+			favoured = append(favoured, a)
+		}
+	}
+	switch {
+	case depth >= deepest:
+		return allowed[0]
+	case len(favoured) > 0 && d.IntN(10) < 7:
+		return pick(d.Rand, favoured...)
+	case d.plain[rule]:
+		return allowed[0]
+	}
+	return pick(d.Rand, allowed...)
+}
+
+func (d *deriver) favours(theme string) bool { return slices.Contains(d.themes, theme) }
 
 // steps derives a rule, and makes each of its constants a literal or a parameter.
 func (d *deriver) steps(rule string) []string {

@@ -24,7 +24,7 @@ const (
 const perRound = 40
 
 func faultOf(seed int) fault {
-	return []fault{crash, crash, lostBackend, crash, fullPool, crash}[seed/perRound%6]
+	return []fault{crash, crash, lostBackend, crash, fullPool, crash, crash, crash, crash, crash}[seed/perRound%10]
 }
 
 // step is one line of a program.
@@ -52,8 +52,14 @@ type program struct {
 func generate(seed int) *program {
 	p := &program{seed: seed, name: fmt.Sprint("_", seed), settings: map[string]string{"timezone": "UTC"}}
 	d := &deriver{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), barred: slices.Sorted(maps.Keys(exclusions))}
-	d.plainness, d.plain = pick(d.Rand, 0, 20, 40, 60), map[string]bool{}
-	encoding := pick(d.Rand, "UTF8", "UTF8", "UTF8", "UTF8", "UTF8", "LATIN1", "LATIN1", "SJIS")
+	d.plainness, d.plain = pick(d.Rand, 0, 20, 40), map[string]bool{}
+	for range 2 + d.IntN(2) {
+		d.themes = append(d.themes, pick(d.Rand, slices.Sorted(maps.Keys(themes))...))
+	}
+	encoding := "UTF8"
+	if d.favours("escapes") || d.IntN(10) == 0 {
+		encoding = pick(d.Rand, "UTF8", "LATIN1", "LATIN1", "SJIS")
+	}
 	// The second byte of the last is a backslash.
 	p.settings["client_encoding"], d.letter = encoding, map[string]string{"UTF8": "é", "LATIN1": "<e9>", "SJIS": "<95><5c>"}[encoding]
 	if d.IntN(10) == 0 {
@@ -61,11 +67,11 @@ func generate(seed int) *program {
 	}
 	p.drawSchema(d)
 	switch how := d.IntN(10); {
-	case faultOf(seed) == fullPool, faultOf(seed) == crash && how < 2:
+	case faultOf(seed) == fullPool, faultOf(seed) == crash && how < 1:
 		d.barred = append(d.barred, "@skips")
 		p.drawSteps(d)
 		p.drawLock(d)
-	case faultOf(seed) == lostBackend, how < 4:
+	case faultOf(seed) == lostBackend, how < 2:
 		p.drawSteps(d)
 		p.stops = 1 + d.IntN(16)
 	default:
@@ -92,7 +98,11 @@ func (p *program) drawSchema(d *deriver) {
 		d.target = table
 		p.schema = slices.Concat(p.schema, d.steps("table"), d.steps("fill"))
 		p.schema = append(p.schema, fmt.Sprintf("alter sequence if exists %s_id_seq restart 9%d0000001", table, 2+i))
-		for range pick(d.Rand, 0, 0, 0, 1, 1, 2) {
+		triggers := pick(d.Rand, 0, 0, 0, 0, 1)
+		if d.favours("triggers") {
+			triggers += 1 - i
+		}
+		for range triggers {
 			p.schema = append(p.schema, d.steps("trigger")...)
 		}
 	}
@@ -120,7 +130,7 @@ func (p *program) drawSteps(d *deriver) {
 	p.add(d, "opening")
 	first := len(p.steps)
 	p.add(d, "body")
-	if kind == crash && d.IntN(5) < 2 {
+	if kind == crash && (d.IntN(3) == 0 || d.favours("updates") || d.favours("subqueries")) {
 		for range 1 + d.IntN(3) {
 			d.aim()
 			p.steps = append(p.steps, step{text: "Query " + d.derive("rival", 0), rival: true})
@@ -128,15 +138,18 @@ func (p *program) drawSteps(d *deriver) {
 		// A replay puts the program's rows behind the rival's.
 		first, d.barred = len(p.steps), append(d.barred, "@unordered")
 	}
-	if d.IntN(3) == 0 {
-		p.add(d, "inblock")
+	sequel := len(p.steps)
+	if d.IntN(2) == 0 {
+		p.add(d, "sequel")
 	}
 	p.add(d, "closing")
 	switch last := len(p.steps) - 1; {
 	case kind != crash: // only a first statement can run again without a failover
 		p.at = first
-	case d.IntN(2) == 0:
+	case d.IntN(3) == 0:
 		p.at = last
+	case d.IntN(2) == 0:
+		p.at = sequel
 	default:
 		p.at = first + d.IntN(last-first+1)
 	}
