@@ -20,21 +20,22 @@ var (
 	constant    = regexp.MustCompile(`«(.*?):(\w+)»`)
 )
 
-// themes are families of alternatives. A program favours a few, so that their forms meet more often than by chance.
+// themes are families of alternatives, each of which is matched as "rule: text".
+// A program favours a few, so that their forms meet more often than by chance.
 var themes = map[string]*regexp.Regexp{
-	"sets":       regexp.MustCompile(`\{set\}|\{values\}|generate_series|unnest`),
-	"row limits": regexp.MustCompile(`Execute \S+ (1|\{limit\})`),
-	"upserts":    regexp.MustCompile(`\{upsert\}|\{merge\}`),
-	"subqueries": regexp.MustCompile(`\(select|\{int\}|\{selected\}`),
-	"CTEs":       regexp.MustCompile(`^with `),
-	"windows":    regexp.MustCompile(`\{(window|aggregate|selected|outer|overv)\}| over \(|_agg\(`),
-	"currval":    regexp.MustCompile(`currval|lastval|\{id\}`),
-	"clocks":     regexp.MustCompile(`\{time\}|\{clock\}|^(at|made)\b|(clock|statement)_timestamp`),
-	"shapes":     regexp.MustCompile(`\{wrapped\}|\{outer\}|returning (t|old)`),
-	"updates":    regexp.MustCompile(`^\{(update|delete|cond)\}| for \{strength\}`),
-	"reading":    regexp.MustCompile(`^\{(read|nothing)\}|^select \{(list|fresh)\}|^\{inblock\} ;;`),
-	"escapes":    regexp.MustCompile(`\{(string|text|letter)\}|E'|U&`),
-	"triggers":   regexp.MustCompile(`\{before\}`),
+	"sets":       regexp.MustCompile(`^(values|selected|clashing|outer|overv|read): .*(\{set\}|generate_series|unnest)|^write: \{insert\}`),
+	"row limits": regexp.MustCompile(`^(request|inblock): Parse - .*Execute \S+ (1|\{limit\})|^limit: 1`),
+	"upserts":    regexp.MustCompile(`^insert: .*\{upsert\}|^write: \{insert\}`),
+	"subqueries": regexp.MustCompile(`^(int|id|uuid|time|where|assignment|upsert): .*(\(select|\{int\})|^values: .*\{int\}|^update: .* from `),
+	"CTEs":       regexp.MustCompile(`^statement: with `),
+	"windows":    regexp.MustCompile(`^insert: .*\{selected\}|^(selected|outer|int): .*(\{window\}|\{aggregate\}| over \(|_agg\()`),
+	"currval":    regexp.MustCompile(`^(id|sequel|epilogue|after): .*(currval|lastval)|^(values|selected|freshassignment|fresh): .*\{id\}`),
+	"clocks":     regexp.MustCompile(`^(values|selected|freshassignment|fresh|before|madedefault): .*\{(time|clock)\}|^(shown|generated): (at|made)$|^clock: (clock|statement)`),
+	"shapes":     regexp.MustCompile(`^shown: \{wrapped\}|^returning: returning (t|old)`),
+	"updates":    regexp.MustCompile(`^write: \{(update|delete)\}|^where: \{cond\}|^read: .*\{strength\}`),
+	"reading":    regexp.MustCompile(`^returning: \{nothing\}|^body: .*\{back\}`),
+	"escapes":    regexp.MustCompile(`^insert: .*\{values\}|^(values|assignment): .*\{(string|text)\}|^string: .*(\{letter\}|E'|U&)`),
+	"triggers":   regexp.MustCompile(`^trigger: .*\{before\}`),
 }
 
 // deepest is the depth from which a derivation takes each rule's first alternative.
@@ -124,14 +125,14 @@ func (d *deriver) choose(rule string, depth int) alternative {
 			continue
 		}
 		allowed = append(allowed, a)
-		if slices.ContainsFunc(d.themes, func(theme string) bool { return themes[theme].MatchString(a.text) }) {
+		if slices.ContainsFunc(d.themes, func(theme string) bool { return themes[theme].MatchString(rule + ": " + a.text) }) {
 			favoured = append(favoured, a)
 		}
 	}
 	switch {
 	case depth >= deepest:
 		return allowed[0]
-	case len(favoured) > 0 && d.IntN(10) < 7:
+	case len(favoured) > 0 && d.IntN(10) < 8:
 		return pick(d.Rand, favoured...)
 	case d.plain[rule]:
 		return allowed[0]

@@ -52,7 +52,7 @@ type program struct {
 func generate(seed int) *program {
 	p := &program{seed: seed, name: fmt.Sprint("_", seed), settings: map[string]string{"timezone": "UTC"}}
 	d := &deriver{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), barred: slices.Sorted(maps.Keys(exclusions))}
-	d.plainness, d.plain = pick(d.Rand, 0, 20, 40), map[string]bool{}
+	d.plainness, d.plain = pick(d.Rand, 0, 25, 50), map[string]bool{}
 	for range 2 + d.IntN(2) {
 		d.themes = append(d.themes, pick(d.Rand, slices.Sorted(maps.Keys(themes))...))
 	}
@@ -131,7 +131,7 @@ func (p *program) drawSteps(d *deriver) {
 	first := len(p.steps)
 	p.add(d, "body")
 	if kind == crash && (d.IntN(3) == 0 || d.favours("updates") || d.favours("subqueries")) {
-		for range 1 + d.IntN(3) {
+		for range 1 + d.IntN(2) {
 			d.aim()
 			p.steps = append(p.steps, step{text: "Query " + d.derive("rival", 0), rival: true})
 		}
