@@ -39,6 +39,7 @@ type step struct {
 type program struct {
 	seed     int
 	name     string // stands in for #
+	database string
 	settings map[string]string
 	schema   []string
 	steps    []step
@@ -50,7 +51,7 @@ type program struct {
 }
 
 func generate(seed int) *program {
-	p := &program{seed: seed, name: fmt.Sprint("_", seed), settings: map[string]string{"timezone": "UTC"}}
+	p := &program{seed: seed, name: fmt.Sprint("_", seed), database: "app", settings: map[string]string{"timezone": "UTC"}}
 	d := &deriver{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), barred: slices.Sorted(maps.Keys(exclusions))}
 	d.plainness, d.plain = pick(d.Rand, 0, 25, 50), map[string]bool{}
 	for range 2 + d.IntN(2) {
@@ -59,6 +60,9 @@ func generate(seed int) *program {
 	encoding := "UTF8"
 	if d.favours("escapes") || d.IntN(10) == 0 {
 		encoding = pick(d.Rand, "UTF8", "LATIN1", "LATIN1", "SJIS")
+		if encoding != "SJIS" && d.IntN(2) == 0 {
+			p.database = "latin1"
+		}
 	}
 	// The second byte of the last is a backslash.
 	p.settings["client_encoding"], d.letter = encoding, map[string]string{"UTF8": "é", "LATIN1": "<e9>", "SJIS": "<95><5c>"}[encoding]
@@ -180,8 +184,10 @@ func (p *program) without(i int) *program {
 func (p *program) named(text string) string { return strings.ReplaceAll(text, "#", p.name) }
 
 func (p *program) create() string {
-	return p.named("Query drop schema if exists home# cascade; create schema home#; set local search_path = home#; " + strings.Join(p.schema, "; "))
+	return p.drop() + p.named("; create schema home#; set local search_path = home#; "+strings.Join(p.schema, "; "))
 }
+
+func (p *program) drop() string { return p.named("drop schema if exists home# cascade") }
 
 // dump shows every row that a program can write.
 const dump = `Query select t::text from a# t order by k; select t::text from b# t order by k; ` +
@@ -189,17 +195,17 @@ const dump = `Query select t::text from a# t order by k; select t::text from b# 
 
 // asOutsider are the settings of the other sessions.
 func asOutsider(lockTimeout string) map[string]string {
-	return map[string]string{"timezone": "UTC", "session_replication_role": "replica", "lock_timeout": lockTimeout}
+	return map[string]string{"timezone": "UTC", "client_encoding": "UTF8", "session_replication_role": "replica", "lock_timeout": lockTimeout}
 }
 
 func (p *program) dial(dsn string, settings map[string]string) (*pgtest.Client, error) {
 	settings = maps.Clone(settings)
-	settings["search_path"] = p.named("home#")
+	settings["database"], settings["search_path"] = p.database, p.named("home#")
 	return pgtest.Dial(dsn, settings)
 }
 
 func (p *program) String() string {
-	lines := []string{fmt.Sprintf("seed %d, with %v", p.seed, p.settings)}
+	lines := []string{fmt.Sprintf("seed %d, in the database %s, with %v", p.seed, p.database, p.settings)}
 	for _, statement := range p.schema {
 		lines = append(lines, "    "+statement+";")
 	}

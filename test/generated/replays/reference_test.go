@@ -22,6 +22,7 @@ type reference struct {
 
 // rehearse runs a program, and drops the steps that fail, since the grammar knows nothing of types or keys.
 func rehearse(dsn string, p *program) (*program, *reference, error) {
+	const patiently = "Query set local lock_timeout = 0; "
 	client, err := p.dial(dsn, asOutsider("10ms"))
 	if err != nil {
 		return nil, nil, err
@@ -29,14 +30,14 @@ func rehearse(dsn string, p *program) (*program, *reference, error) {
 	outsider := watch(client)
 	defer outsider.Close()
 	for {
-		if _, err := outsider.Must(distinctTimes.Replace(strings.Replace(p.create(), "Query ", "Query set local lock_timeout = 0; ", 1))); err != nil {
+		if _, err := outsider.Must(patiently + distinctTimes.Replace(p.create())); err != nil {
 			return nil, nil, err
 		}
 		ref, failed, err := rehearseOnce(dsn, p, outsider)
 		if err != nil {
 			return nil, nil, err
 		} else if failed < 0 {
-			_, err := outsider.Must(p.named("Query set local lock_timeout = 0; drop schema home# cascade"))
+			_, err := outsider.Must(patiently + p.drop())
 			return p, ref, err
 		}
 		p = p.without(failed)

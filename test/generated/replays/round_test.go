@@ -3,6 +3,7 @@ package replays
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,9 +25,13 @@ type rig struct {
 }
 
 func startRig(t *testing.T, version int) *rig {
-	r := &rig{bare: testkit.StartPostgres(t, version, "max_locks_per_transaction=256").DSN}
-	pgtest.Exec(t, r.bare, createClocks)
+	const createLatin1 = "create database latin1 template template0 encoding 'LATIN1' locale 'C'"
+	bare := testkit.StartPostgres(t, version)
+	pgtest.Exec(t, bare.DSN, createLatin1, createClocks)
+	pgtest.Exec(t, bare.URL("latin1"), createClocks)
+	r := &rig{bare: bare.DSN}
 	r.Cluster, r.tap = pgtest.StartTapped(t, local.Options{Engine: "postgres", PGBin: testkit.PGBin(t, version), Proxies: 1, Backends: backends})
+	pgtest.Exec(t, r.DSN(0), createLatin1)
 	return r
 }
 
@@ -71,11 +76,7 @@ func (r *rig) play(t *testing.T, programs []*program) []*run {
 		})
 	}
 	r.Healthy(t)
-	var create, drop []string
-	for _, p := range programs {
-		create, drop = append(create, strings.TrimPrefix(p.create(), "Query ")), append(drop, p.named("home#"))
-	}
-	r.insist(t, strings.Join(create, "; "))
+	r.insist(t, programs, (*program).create)
 	all.Wait()
 	for i, run := range runs {
 		if run.err != nil {
@@ -103,21 +104,27 @@ func (r *rig) play(t *testing.T, programs []*program) []*run {
 			return err
 		})
 	}
-	r.insist(t, "drop schema if exists "+strings.Join(drop, ", ")+" cascade")
+	r.insist(t, programs, (*program).drop)
 	return runs
 }
 
-// insist outlasts a failover that a slow machine has caused.
-func (r *rig) insist(t *testing.T, sql string) {
-	testkit.Eventually(t, "the schemas are changed", func() error {
-		client, err := pgtest.Dial(r.DSN(0), nil)
-		if err != nil {
+// insist runs some DDL for each program. It outlasts a failover that a slow machine has caused.
+func (r *rig) insist(t *testing.T, programs []*program, ddl func(*program) string) {
+	batches := map[string]string{}
+	for _, p := range programs {
+		batches[p.database] += ddl(p) + "; "
+	}
+	for database, sql := range batches {
+		testkit.Eventually(t, "the schemas are changed", func() error {
+			client, err := pgtest.Dial(r.DSN(0), map[string]string{"database": database})
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			_, err = watch(client).Must("Query " + sql)
 			return err
-		}
-		defer client.Close()
-		_, err = watch(client).Must("Query " + sql)
-		return err
-	})
+		})
+	}
 }
 
 func (r *round) strike(t *testing.T) {
@@ -156,7 +163,9 @@ func (r *round) play(run *run) error {
 		var got answer
 		switch text := run.named(s.text); {
 		case s.rival:
-			got = r.compete(run, text)
+			if got = r.compete(run, text); !slices.Equal(got.lines, run.ref.answers[i].lines) {
+				got.failure = "a rival that fared otherwise" // as after a failover that nobody planned
+			}
 		case i == run.at:
 			arrive()
 			<-r.start
@@ -181,13 +190,10 @@ func (r *round) play(run *run) error {
 func (r *round) compete(run *run, text string) answer {
 	client, err := run.dial(r.DSN(0), asOutsider("5s"))
 	if err != nil {
-		return answer{failure: "no login"}
+		return answer{}
 	}
 	defer client.Close()
-	got, err := watch(client).ask(text)
-	if err != nil {
-		got.failure = "silence"
-	}
+	got, _ := watch(client).ask(text) // an error leaves the answer short
 	return got
 }
 
