@@ -51,7 +51,11 @@ func generate(seed uint64) program {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	for range 1 + g.IntN(2) {
 		t := pick(g, topics)
+		if len(t.changes) == 0 { // those with DDL and grants have more to find
+			t = pick(g, topics)
+		}
 		g.settings, g.changes = append(g.settings, t.settings...), append(g.changes, t.changes...)
+		g.statements = append(g.statements, t.statements...)
 		for range 3 {
 			g.leaves = append(g.leaves, pick(g, t.leaves))
 		}
@@ -69,7 +73,7 @@ func generate(seed uint64) program {
 		g.login(actors[i])
 	}
 	for len(g.steps) < stepsInAProgram {
-		if g.chance(7) {
+		if g.chance(9) {
 			g.administer()
 		} else if g.blocked != nil && g.chance(40) {
 			g.act(g.blocked)
@@ -79,7 +83,8 @@ func generate(seed uint64) program {
 	}
 
 	var setup program
-	for _, sql := range append(g.foundation(strings.Join(g.definitions, "\n")+g.steps.String()), g.definitions...) {
+	foundation := g.foundation(strings.Join(g.definitions, "\n") + g.steps.String())
+	for _, sql := range append([]string{strings.Join(foundation, "; ")}, g.definitions...) {
 		setup = append(setup, step{onPrimary, "Query " + sql})
 	}
 	return append(setup, g.steps...)
@@ -95,7 +100,7 @@ func (g *generator) login(a *actor) {
 	for _, s := range g.settings {
 		switch value := pick(g, s.values); {
 		case g.chance(30):
-		case g.chance(25) && s.ordinary():
+		case g.chance(25) && s.ordinary() && !strings.Contains(value, " "):
 			text += " " + s.name + "=" + value
 		default:
 			a.habits = append(a.habits, g.assign(s, value))
@@ -132,9 +137,10 @@ func (g *generator) administer() {
 	s := pick(g, g.settings)
 	value := pick(g, s.values)
 	// A new default for a custom setting may end sessions (docs/logins.md), and a server never forgets its name.
-	serverWide := s.ordinary() && !strings.Contains(s.name, ".")
+	// The defaults of transactions and the encoding would also apply to the administrators.
+	serverWide := s.ordinary() && !strings.Contains(s.name, ".") && !strings.HasPrefix(s.name, "default_transaction") && s.name != "client_encoding"
 	switch {
-	case g.reloads && serverWide && g.chance(40):
+	case g.reloads && (serverWide || s.name == site.name) && g.chance(40):
 		g.add(onPrimary, "reload "+s.assignment("set", value))
 	case g.blocked != nil:
 	case g.changesDefaults && serverWide && g.chance(40):
@@ -164,10 +170,13 @@ func (g *generator) act(a *actor) {
 		g.alter(a)
 	case n < 94:
 		g.reset(a)
-	case n < 97 && g.blocked != a:
+	case n < 96 && g.blocked != a:
 		g.login(a)
+	case g.user == "boss" && a.name == "a" && g.blocked == nil && len(g.changes) > 0: // a migration, which may pin its session
+		g.add(a.name, "Query begin | Query "+g.change()+" | "+g.request(a)+" | Query "+g.oneOf("commit", "rollback"))
 	case g.temporary && a.name == "a": // only one session is pinned, as there are few backends
-		g.add(a.name, "Query "+g.oneOf("create temp table t as select 1 id, 'temporary' v", "drop table pg_temp.t", "discard temp", "create domain pg_temp.kind as int"))
+		g.add(a.name, "Query "+g.oneOf("create temp table t as select 1 id, 'temporary' v", "drop table pg_temp.t", "discard temp", "create domain pg_temp.kind as int",
+			"declare c cursor with hold for "+g.literal(g.fill(pick(g, queries))), "fetch c", "fetch c", "close c"))
 	}
 }
 
@@ -210,7 +219,9 @@ func (g *generator) sql(a *actor) string {
 		return pick(g, descriptions)
 	case n < 16:
 		return g.fill("do {q}begin perform lib.tell({e}); end{q}")
-	case n < 19 && prepared:
+	case n < 18 && strings.HasPrefix(statement, "select"):
+		return "copy (" + g.literal(statement) + ") to stdout"
+	case n < 20 && prepared:
 		delete(a.prepared, name)
 		return "deallocate " + name
 	case n < 45 && prepared:
@@ -239,7 +250,9 @@ func (g *generator) messages(a *actor) string {
 		return "Close S " + name
 	case n < 40:
 		return "Describe S " + name
-	case n < 45:
+	case n < 43:
+		return "Call " + name + g.argument(known, " %s") + " =>binary"
+	case n < 47:
 		return "Bind - " + name + g.argument(known, " %s") + " | Describe P - | Execute - 1 | Execute -"
 	}
 	return "Call " + name + g.argument(known, " %s")

@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -27,16 +28,15 @@ func (d *difference) describe(p program) string {
 	return fmt.Sprintf("%s\n  directly:\n%s\n  through the proxy:\n%s\nThe program:\n%s", p[d.at], want, got, p[:d.at+1])
 }
 
-// refusals are the errors that the manual states, by their code and wording. A session has then
-// left the path of its direct twin, so the rest of the program is not compared.
-var refusals = []struct{ brief, wording string }{}
-
-func refused(got pgtest.Replies) bool {
-	return slices.ContainsFunc(got, func(reply pgtest.Reply) bool {
-		return slices.ContainsFunc(refusals, func(r struct{ brief, wording string }) bool {
-			return reply.Brief == r.brief && strings.Contains(reply.Detail, r.wording)
-		})
-	})
+// departs reports whether got leaves want in a way that docs/compatibility.md states: with every backend busy, the proxy
+// accepts a bare prepare unseen. The session then has a statement that its direct twin lacks, so the program ends there.
+func departs(got, want pgtest.Replies) bool {
+	for i, reply := range got[:min(len(got), len(want))] {
+		if reply != want[i] {
+			return reply.Type == "ParseComplete" && want[i].Type == "ErrorResponse" && slices.Contains([]string{"ReadyForQuery", "ParseComplete"}, got[i+1].Type)
+		}
+	}
+	return false
 }
 
 func (r *rig) directly(p program, forgets func(int) bool) []pgtest.Replies {
@@ -64,6 +64,9 @@ func explained(got pgtest.Replies, at int, histories [][]pgtest.Replies) bool {
 	}
 	for _, reply := range slices.Concat(got, histories[0][at]) {
 		given := slices.Contains(got, reply)
+		if !given && reply.Brief == "WARNING 22P06" {
+			continue // a few warnings can be missing (docs/compatibility.md): this one comes as a function is compiled
+		}
 		if isNotice(reply) && !some(func(want pgtest.Replies) bool { return slices.Contains(want, reply) == given }) {
 			return false
 		}
@@ -71,7 +74,10 @@ func explained(got pgtest.Replies, at int, histories [][]pgtest.Replies) bool {
 	return true
 }
 
-// compare runs a program on both sides. It returns the first difference, and how many steps agreed before that or a refusal.
+// plainSetting matches a step that can cache nothing.
+var plainSetting = regexp.MustCompile(`^(Query|Run) (set|reset|show|begin|rollback|savepoint|discard)\b[^|;]*(\| Sync)?$`)
+
+// compare runs a program on both sides. It returns the first difference, and how many steps agreed before it.
 //
 // PostgreSQL itself has several answers where a session has cached something and then changed what that rests on: it may
 // parse and plan again at any time (docs/compatibility.md). So a step that differs is compared with further direct runs, in
@@ -82,14 +88,14 @@ func (r *rig) compare(p program, settle time.Duration) (*difference, int) {
 	const always = -1
 	tried := map[int]bool{}
 	for at, got := range all {
-		if refused(got) {
+		if departs(got, histories[0][at]) {
 			return nil, at
 		}
 		moments := []int{always}
 		for i, s := range slices.Backward(p[:at]) {
 			if s.who == p[at].who && strings.HasPrefix(s.text, "login") {
 				break
-			} else if s.who == p[at].who {
+			} else if s.who == p[at].who && !plainSetting.MatchString(s.text) {
 				moments = append(moments, i)
 			}
 		}
@@ -99,7 +105,7 @@ func (r *rig) compare(p program, settle time.Duration) (*difference, int) {
 				histories = append(histories, r.directly(p, func(i int) bool { return moment == always || moment == i }))
 			}
 		}
-		if !explained(got, at, histories) {
+		if !explained(got, at, histories) && !r.keepsItsMeaning(p, at, moments[1:], got, histories) {
 			return &difference{at, got, histories[0][at]}, at
 		}
 	}
@@ -107,6 +113,33 @@ func (r *rig) compare(p program, settle time.Duration) (*difference, int) {
 		return &difference{len(all), pgtest.Replies{{Type: "Silence", Brief: err.Error()}}, histories[0][len(all)]}, len(all)
 	}
 	return nil, len(p)
+}
+
+var (
+	prepares      = regexp.MustCompile(`\b(Parse|prepare) p\d`)
+	executes      = regexp.MustCompile(`\b(Call|Bind -|execute) p\d`)
+	altersLiteral = regexp.MustCompile(`^(Query|Run) (reset|set|set local|select \S+\(')\s?(timezone|datestyle|intervalstyle|array_nulls|transform_null|standard_conf)[^|]*(\| Sync)?$`)
+)
+
+// keepsItsMeaning covers the same difference the other way round. PostgreSQL has parsed a statement again and the proxy has
+// not, so that its literals mean what they did when it was prepared. A direct run shows that if it omits the later SETs.
+func (r *rig) keepsItsMeaning(p program, at int, moments []int, got pgtest.Replies, histories [][]pgtest.Replies) bool {
+	if !executes.MatchString(p[at].text) {
+		return false
+	}
+	for _, moment := range moments {
+		unchanged := slices.Clone(p[:at+1])
+		for i := moment + 1; i < at; i++ {
+			if p[i].who == p[at].who && altersLiteral.MatchString(p[i].text) {
+				unchanged[i].text = "Sync"
+			}
+		}
+		if prepares.MatchString(p[moment].text) && !slices.Equal(unchanged, p[:at+1]) &&
+			explained(got, at, append(slices.Clone(histories), r.directly(unchanged, nil))) {
+			return true
+		}
+	}
+	return false
 }
 
 // The manual gives the proxy about 0.1 s to learn of a reload, and 2 s for some settings.
@@ -122,17 +155,23 @@ func (r *rig) check(p program) (d *difference, agreed int) {
 		if d == nil || !d.mayBeSlowness(p) {
 			break
 		}
-		r.cluster.t.Logf("trying again after a difference in step %d:\n%s", d.at, d.got)
+		r.cluster.t.Logf("trying again after a difference at %s", p[d.at])
+		if again, _ := r.cluster.run(p[:d.at+1], conduct{settle: amply}); !d.timedOut() && len(again) > d.at && slices.Equal(again[d.at], d.got) {
+			break
+		}
 		d, agreed = r.compare(p, amply)
 	}
 	return d, agreed
 }
 
 func (d *difference) mayBeSlowness(p program) bool {
-	return slices.ContainsFunc(p[:d.at], func(s step) bool { return strings.HasPrefix(s.text, "reload") }) ||
-		slices.ContainsFunc(d.got, func(r pgtest.Reply) bool {
-			return r.Type == "Silence" || strings.HasSuffix(r.Brief, " 53300") || strings.HasSuffix(r.Brief, " 57P03")
-		})
+	return d.timedOut() || p[:d.at].has("reload ")
+}
+
+func (d *difference) timedOut() bool {
+	return slices.ContainsFunc(d.got, func(r pgtest.Reply) bool {
+		return r.Type == "Silence" || strings.HasSuffix(r.Brief, " 53300") || strings.HasSuffix(r.Brief, " 57P03")
+	})
 }
 
 // reduce drops steps for as long as the last one keeps both of its answers.
@@ -146,7 +185,6 @@ func (r *rig) reduce(p program, d *difference, limit time.Duration) program {
 		last := all[len(p)-1]
 		return slices.Equal(last[:len(last)-1], want[:len(want)-1])
 	}
-	forgetful := conduct{forgets: func(i int) bool { return i == len(p)-1 }}
 	deadline := time.Now().Add(limit)
 	for size := len(p) / 3; size > 0; size /= 2 {
 		for end := len(p) - 1; end > 0 && time.Now().Before(deadline); end -= size {
@@ -158,7 +196,7 @@ func (r *rig) reduce(p program, d *difference, limit time.Duration) program {
 				}
 			}
 			shorter = append(shorter, p[end:]...)
-			forgetful.forgets = func(i int) bool { return i == len(shorter)-1 }
+			forgetful := conduct{forgets: func(i int) bool { return i == len(shorter)-1 }}
 			if len(shorter) < len(p) && !waits(shorter) && gives(r.reference, shorter, conduct{}, d.want) &&
 				gives(r.cluster, shorter, conduct{settle: briefly}, d.got) && !gives(r.reference, shorter, forgetful, d.got) {
 				p = shorter

@@ -3,6 +3,8 @@ package sessions
 import (
 	"fmt"
 	"maps"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +34,10 @@ func (p program) String() string {
 		fmt.Fprintln(&text, s)
 	}
 	return text.String()
+}
+
+func (p program) has(text string) bool {
+	return slices.ContainsFunc(p, func(s step) bool { return strings.Contains(s.text, text) })
 }
 
 func parseProgram(text string) (p program) {
@@ -80,7 +86,7 @@ func (s *server) prepare() *server {
 }
 
 // baseline is the configuration in which initdb's choices may differ.
-var baseline = []string{"reset all", "set timezone = 'UTC'", "set datestyle = 'ISO,MDY'", "set default_text_search_config = 'pg_catalog.english'"}
+var baseline = []string{"reset all", "set app.site = 'none'", "set timezone = 'UTC'", "set datestyle = 'ISO,MDY'", "set default_text_search_config = 'pg_catalog.english'"}
 
 // wipe undoes an earlier program, and closes the proxy's backends, which remember it.
 func (s *server) wipe(settle time.Duration) {
@@ -103,6 +109,7 @@ func (s *server) reload(settle time.Duration, changes ...string) {
 	s.reloaded = true
 	client := pgtest.Connect(s.t, s.nodes[0])
 	defer client.Close()
+	client.Exec(s.t, "set app.site = ''") // PostgreSQL 15 alters only a setting that it knows
 	for _, change := range changes {
 		client.Exec(s.t, "alter system "+change)
 	}
@@ -138,8 +145,9 @@ func (s *server) run(p program, c conduct) (all []pgtest.Replies, err error) {
 			client.Close()
 		}
 	}()
-	clients[onPrimary].Exec(s.t, "set search_path = one")
-	clients[admin].Exec(s.t, "set search_path = one")
+	for _, client := range clients {
+		client.Exec(s.t, "set search_path = one")
+	}
 	for i, st := range p {
 		var replies pgtest.Replies
 		verb, rest, _ := strings.Cut(st.text, " ")
@@ -166,7 +174,7 @@ func (s *server) run(p program, c conduct) (all []pgtest.Replies, err error) {
 			}
 			replies = reported(client, replies)
 		}
-		all = append(all, withoutKnownIssues(replies, s.reloaded))
+		all = append(all, withoutKnownIssues(replies, p[:i+1]))
 	}
 	return all, nil
 }
@@ -180,12 +188,16 @@ func startup(pairs string) map[string]string {
 	return parameters
 }
 
+// oid matches a number that differs from server to server.
+var oid = regexp.MustCompile(`OID \d+`)
+
 // reported replaces each ParameterStatus by one last reply, with all that the client now believes.
 func reported(client *pgtest.Client, replies pgtest.Replies) (others pgtest.Replies) {
 	for _, reply := range replies {
 		if name, value, _ := strings.Cut(reply.Brief, "="); reply.Type == "ParameterStatus" {
 			client.Parameters[name] = strings.Trim(strings.ReplaceAll(value, `\"`, `"`), `"`)
 		} else {
+			reply.Detail = oid.ReplaceAllString(reply.Detail, "OID")
 			others = append(others, reply)
 		}
 	}

@@ -11,6 +11,8 @@ type topic struct {
 	settings []setting
 	// leaves are expressions of type text that show the difference.
 	leaves []string
+	// statements show it in other ways.
+	statements []string
 	// changes are an administrator's statements that alter what the leaves give.
 	changes []string
 }
@@ -19,6 +21,8 @@ var (
 	role = setting{"role", []string{"red", "blue", "none"}}
 	path = setting{"search_path", []string{"one", "two", "two,one", "one,pg_catalog", `"$user",one`, "nowhere,two"}}
 	zone = setting{"timezone", []string{"UTC", "Asia/Tokyo", "America/Lima"}}
+	// site is a custom setting that the server's configuration always has.
+	site = setting{"app.site", []string{"north", "south"}}
 )
 
 var topics = []topic{
@@ -71,7 +75,15 @@ var topics = []topic{
 			"current_schema::text", "current_schemas(false)::text", "to_tsvector('words', 'the cats')::text", "('low'::level < 'high')::text",
 			"to_json(null::t is null)::text", "json_populate_record(null::t, '{}')::text", "initcap('ab')",
 		},
+		statements: []string{
+			"select * from t order by id", "select {k}::kind", "insert into t (id, v) values ({k}, '1.25') returning *", "select t from t where id < {k} order by id",
+		},
 		changes: []string{
+			"alter type {schema}.level rename value 'low' to 'low{n}'; alter type {schema}.level add value 'low'",
+			"alter text search configuration {schema}.words alter mapping for asciiword with german_stem",
+			"drop domain {schema}.kind cascade; create domain {schema}.kind as numeric(9, 3)",
+			"alter domain {schema}.kind add check (lib.tell('{n}')) not valid",
+			"drop operator {schema}.=== (int, int)",
 			"create or replace function {schema}.who() returns text language sql {volatility} as $$select 'who {n}'$$",
 			"drop function {schema}.who()",
 			"create or replace function {schema}.initcap(text) returns text language sql {volatility} as $$select 'initcap {n}'$$",
@@ -87,7 +99,7 @@ var topics = []topic{
 	{
 		settings: []setting{role, role, {"row_security", []string{"on", "on", "off"}}},
 		leaves: []string{
-			"current_user::text", "session_user::text", "current_setting('role')", "current_setting('is_superuser')", "current_schema::text", "who()",
+			"current_user::text", "session_user::text", "current_setting('role')", "current_setting('session_authorization')", "current_schema::text", "who()",
 			"lib.secret()", "lib.secret()", "lib.hidden()", "vault.open()", "(select min(v) from vault.t)", "(select min(v) from lib.private)",
 			"(select string_agg(v, ',' order by v) from lib.guarded)", "pg_has_role('red', 'usage')::text",
 			"has_table_privilege('lib.private', 'select')::text", "row_security_active('lib.guarded')::text", "'1'::vault.kind::text",
@@ -103,13 +115,21 @@ var topics = []topic{
 		},
 	},
 	{
-		settings: []setting{{"app.tenant", []string{"red", "blue", ""}}, {"application_name", []string{"web", "jobs"}}, {"work_mem", []string{"5MB", "6MB"}}},
+		settings: []setting{{"app.tenant", []string{"red", "blue", ""}}, site, {"application_name", []string{"web", "jobs"}}, {"work_mem", []string{"5MB", "6MB"}}},
 		leaves: []string{
 			"nullif(current_setting('app.tenant', true), '')", "coalesce(current_setting('app.tenant', true), 'unset')", "current_setting('app.tenant')",
-			"(select string_agg(v, ',' order by v) from lib.tenants)", "current_setting('application_name')", "current_setting('work_mem')",
+			"(select string_agg(v, ',' order by v) from lib.tenants)", "current_setting('application_name')", "current_setting('work_mem')", "current_setting('app.site')",
 			"(select setting from pg_settings where name = 'work_mem')",
 		},
 		changes: []string{"update lib.tenants set v = v || '{n}'"},
+	},
+	{
+		settings: []setting{
+			{"client_encoding", []string{"UTF8", "LATIN1"}}, {"default_transaction_read_only", []string{"off", "off", "on"}},
+			{"default_transaction_isolation", []string{"serializable", "read committed"}},
+		},
+		leaves:     []string{"length('é')::text", "chr(233)", "pg_client_encoding()::text", "current_setting('transaction_isolation')"},
+		statements: []string{`select length('é') "é"`},
 	},
 	{
 		settings: []setting{
@@ -130,6 +150,7 @@ var descriptions = []string{
 	"select user, session_user, current_role, current_catalog, current_schemas(false)",
 	"select concat_ws(', ', name, setting) from pg_settings where name in ('TimeZone', 'DateStyle', 'search_path', 'work_mem') order by 1",
 	"select current_setting('transaction_isolation'), current_setting('transaction_read_only')",
+	"select 'is_superuser=' || current_setting('is_superuser')",
 	"select nextval('lib.ids')", "select currval('lib.ids')", "select lastval()",
 	"show timezone", "show search_path", "show role", "show session_authorization", "show datestyle",
 }
