@@ -83,6 +83,9 @@ func (c *unloggedCargo) findHeir(ctx context.Context, to string) (string, error)
 		return "", fmt.Errorf("%w: they have %d MB with their indexes, and a switchover copies at most %d; make some LOGGED or TRUNCATE them, or give --empty-unlogged",
 			errNoHeir, total>>20, mostUnlogged>>20)
 	}
+	if err := c.db.server.CheckInterruptible(ctx); err != nil {
+		return "", fmt.Errorf("%w: %w; wait for it, or give --empty-unlogged to 'holdfast switchover'", errNoHeir, err)
+	}
 	asked, obstacles := c.offer(ctx, shelfOffer{Sizes: sizes}, to)
 	s, err := c.published.snapshot(), errors.Join(obstacles...)
 	if err == nil {

@@ -424,6 +424,7 @@ func TestUpgradedProxyAnswersToItsSupervisor(t *testing.T) {
 		serving := in.upgrade(0)
 		shows(t, console(t, in.Cluster), "show clients", "old_process=false", fmt.Sprint("id=", conn.PgConn().PID()))
 		in.logs("proxy1", "proxy listening", func() { testkit.Must(t, syscall.Kill(serving, syscall.SIGKILL)) })
+		run(t, conn, "select") // until the new worker has the session, only the keeper has its socket
 		in.logs("proxy1", "(?s)is now the keeper.*has taken over", func() { testkit.Must(t, syscall.Kill(killed, syscall.SIGKILL)) })
 		run(t, conn, "notify news, 'still here'")
 		if n, err := listener.WaitForNotification(testkit.Context(t)); err != nil || n.Payload != "still here" {

@@ -30,6 +30,9 @@ const (
 	myWorker    = "MyLogicalRepWorker"     // *LogicalRepWorker
 	publisher   = "LogRepWorkerWalRcvConn" // *WalReceiverConn
 	commitLevel = "synchronous_commit"     // int
+	myFeed      = "MySubscription"         // *Subscription
+
+	owesReport = "LogMemoryContextPending" // sig_atomic_t
 )
 
 // longestCommand is how much of a client's command is read.
@@ -62,7 +65,7 @@ func findSymbols(pid int) (symbols, error) {
 		}
 	}
 	found := symbols{}
-	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myDatabase, myWorker, publisher, commitLevel} {
+	for _, variable := range []string{myProc, isSender, commandText, holdoffs, isExiting, lastRecord, mySlot, clientName, standbyNames, isDying, myDatabase, myWorker, publisher, commitLevel, myFeed, owesReport} {
 		i := slices.IndexFunc(exported, func(s elf.Symbol) bool { return s.Name == variable })
 		if i < 0 {
 			return nil, fmt.Errorf("the server does not export %s", variable)

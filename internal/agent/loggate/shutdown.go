@@ -54,17 +54,13 @@ func BeginShutdown(postmaster int) error {
 // hangUp ends a process's connections: a session's to its client, and a subscription's worker's to its publisher.
 // That it has been terminated is not enough: one that was cancelled first still answers.
 func (p process) hangUp() bool {
-	files, listErr := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.pid))
+	numbers, listErr := socketsOf(p.pid)
 	pidfd, err := unix.PidfdOpen(p.pid, 0)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(pidfd)
-	return listErr == nil && !slices.ContainsFunc(files, func(file os.DirEntry) bool {
-		number, _ := strconv.Atoi(file.Name())                                 // the kernel has written it
-		target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", p.pid, number)) // it may just have been closed
-		return number > unix.Stderr && strings.HasPrefix(target, "socket:") && shutStream(pidfd, number) != nil
-	})
+	return listErr == nil && !slices.ContainsFunc(numbers, func(number int) bool { return shutStream(pidfd, number) != nil })
 }
 
 // shutStream leaves the datagram sockets alone, which all of the server's processes share.

@@ -19,9 +19,9 @@ const Unopened = "pgsql_tmp.holdfast.unopened"
 // remoteFlush is synchronous_commit = on.
 const remoteFlush = 3
 
-// holdWorker returns nil unless the process is such a worker, and has yet to connect. A parallel one says nothing to the publisher.
+// holdWorker returns nil unless the process is such a worker, has read its options, and has yet to connect. A parallel one says nothing to the publisher.
 func holdWorker(p process, title []byte) (hold, error) {
-	if !p.has(myWorker, 8) || p.has(publisher, 8) || p.has(isDying, 4) || p.has(isExiting, 1) || bytes.Contains(title, []byte(" parallel ")) {
+	if !p.has(myWorker, 8) || !p.has(myFeed, 8) || p.has(publisher, 8) || p.has(isDying, 4) || p.has(isExiting, 1) || bytes.Contains(title, []byte(" parallel ")) {
 		return nil, nil
 	}
 	level, err := p.number(commitLevel, 4)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -118,7 +119,8 @@ func (s *Server) shutDownCleanly(ctx context.Context, lingering time.Duration) e
 		}
 	})
 	watch.Go(func() {
-		for wait.Sleep(watching, reloadMargin) == nil {
+		for silent := (loggate.SilentPeers{}); wait.Sleep(watching, reloadMargin) == nil; {
+			silent.HangUp(s.Opts.DataDir, lingering)
 			for _, sender := range loggate.LogicalSenders(s.Opts.DataDir) {
 				_ = syscall.Kill(sender, syscall.SIGTERM) // it may have ended
 			}
@@ -128,6 +130,27 @@ func (s *Server) shutDownCleanly(ctx context.Context, lingering time.Duration) e
 		}
 	})
 	return s.Process.ShutdownBy(ctx, func(postmaster *os.Process) error { return loggate.BeginShutdown(postmaster.Pid) }, shelvePatience)
+}
+
+// busyQuery asks each backend that has been computing for a while to show that it looks for interrupts.
+const busyQuery = `select array(select pid from (select pid from pg_stat_activity where state = 'active' and wait_event is null and datid is not null
+  and query_start < now() - interval '1s' offset 0) busy where pg_log_backend_memory_contexts(pid))`
+
+// CheckInterruptible fails if a statement would keep a clean shutdown waiting. A server that cannot be asked shows none.
+func (s *Server) CheckInterruptible(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sendersPatience)
+	defer cancel()
+	own := pgnode.Session{Config: s.Login, Rescue: s.Rescue}
+	defer own.Close()
+	var busy []int
+	_ = own.Row(ctx, busyQuery, &busy)
+	for len(busy) > 0 && wait.Sleep(ctx, reloadMargin) == nil {
+		busy = slices.DeleteFunc(busy, func(pid int) bool { return !loggate.OwesReport(pid) })
+	}
+	if len(busy) > 0 {
+		return fmt.Errorf("the statement of process %d cannot be interrupted, so the server cannot shut down", busy[0])
+	}
+	return nil
 }
 
 func (s *Server) fillShelves(control pgnode.ControlData) error {

@@ -7,6 +7,7 @@ Expected: no such stream begins. One with another name does.
 Before: it began, and until the agent had noticed, the server counted it as a standby. Rows were acknowledged on its word alone, and lost.
 """
 
+import contextlib
 import itertools
 
 from lib import TERMINATE, Wire, case, query, value
@@ -25,7 +26,8 @@ def steps(db):
         wire.ask(query(rename))
         wire.send(query(f'{padding}START_REPLICATION SLOT "{slot}" PHYSICAL {start}'))
         kind = wire.input.read(1)
-        wire.send(TERMINATE)
+        with contextlib.suppress(OSError):  # it may have been hung up on
+            wire.send(TERMINATE)
         return kind == b"W"
 
     for connect in db.connect, db.server:
