@@ -9,9 +9,9 @@ import (
 type Doubts struct {
 	marked  []string
 	undone  bool     // the statements could have taken a change back, so that only a marker that has gone proves anything
-	others  []string // on a backend that knew them
+	others  []string // on a backend that knew them, or in a block, which may fail and then lose its backend
 	asked   bool
-	fresh   []string           // on one that did not; those can wait for the commit
+	fresh   []string           // the rest, which can wait for the commit
 	running *effects.Statement // the latest of a Query that the server has begun to execute
 	starts  []string           // of the names that any of its statements has computed
 	foreign []string           // other sessions' names that the backend knew before the first of those

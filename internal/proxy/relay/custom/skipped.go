@@ -99,9 +99,9 @@ func (c *Scope) NoteFirstSets(stmts []effects.Statement, bind []byte) {
 		case sure:
 			c.Delta.Add(session.Sure, name)
 		case slices.Contains(k.marked, name), (unknown || !known) && !c.hasStrictReader(name):
-		case !known:
+		case !known && !c.Block:
 			k.fresh = append(k.fresh, name)
-		case c.mayMark(name, stmts):
+		case known && c.mayMark(name, stmts):
 			k.marked, k.undone = append(k.marked, name), k.undone || st.Undoes || unknown
 			c.Sender.Run(sqlSwap, exchange.Support, []byte(name), []byte{}, []byte(session.Untouched))
 		default:
