@@ -15,7 +15,7 @@ func TestEachRuleForReadsInBlocksHasItsMutant(t *testing.T) {
 		{block, "!slices.Contains(reads.locked, table) })", "false })", bySimulation},
 		{block, "!effects.ProvenRead(st) || ", "", bySimulation},
 		{rules, "w.snapshot || w.OpenedBy().Effects.Isolation == effects.Snapshot || ", "", byServers + "snapshots"},
-		{request, " && !mayNameTime(bind.Rest)", "", byServers + "time"},
+		{request, "!sqltext.MentionsNow(bind.Rest)", "!sqltext.MentionsNow(nil)", byServers + "time"},
 		{block, "changes == reads.changes && ", "", byServers + "names"},
 		{block, "min(d, limit/200)", "d", byServers + "timeouts"},
 		{rules, "s.mayHaveOwnObjects() || ", "", byServers + "names"},
