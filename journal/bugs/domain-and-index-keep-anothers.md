@@ -19,8 +19,9 @@ A backend records each. A session that differs is given a backend that agrees wi
 
 **Forms that the first fix missed.** The generator of random sessions found two: an immutable function that returns `current_schemas()`, and `'ab'::bytea::text` in the check itself, with no function of a user's.
 A computed function that calls anything stable or looks a name up now holds the whole path and the role, and a built-in one on constants holds the settings.
+That at first took in the constant of a C operator, which is never inlined. A tester, a model, got 40001 from a `citext` domain after `SET LOCAL timezone` (`citext_domain_refuses_a_local_time_zone`).
 
-**Cost.** A read of a table with such an index leaves the short path. Sessions that differ are kept on different backends. With `'now'` or a falsely immutable function, each session's use of the table costs a login unless it gets its last backend again, at 20 a second at most. A transaction that changes what matters after it has written can get 40001 once.
+**Cost.** A read of a table with such an index leaves the short path. Sessions that differ are kept on different backends. With `'now'` or a falsely immutable function, each session's use of the table costs a login unless it gets its last backend again, at 20 a second at most. A transaction that changes what matters after it has written can get 40001, and its retry gets a new backend.
 
 **Not covered.** From reading the code: the check of a foreign key, which plans the other table's indexes with no statement naming it; a domain that only a Parse's parameter types name; an operator that the path chooses within such a function; and `USAGE` on a schema that its text names.
 

@@ -28,6 +28,7 @@ type Kept struct {
 type application struct {
 	Function nodeID `json:"f"`
 	Given    given  `json:"g,omitempty"`
+	Shown    bool   `json:"s,omitempty"` // a setting decides how one of those constants is written as text
 }
 
 // given says how many of its arguments are constants.
@@ -62,13 +63,12 @@ func (l *loader) addPlannedTree(node nodeID, tree []byte, holders ...nodeID) {
 
 // noteApplied takes a node of a stored tree that has been read to its end.
 func (r *treeReader) noteApplied(n treeNode) {
-	id := userNode(ofFunction, max(n.function, n.operator), functionCall)
-	if id != 0 {
-		r.applied = append(r.applied, application{id, givenOf(n.args, func(arg treeNode) bool { return !arg.varies })})
+	if id := userNode(ofFunction, max(n.function, n.operator), functionCall); id != 0 {
+		shown := slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.varies && !shownAlike[arg.dataType] })
+		r.applied = append(r.applied, application{id, givenOf(n.args, func(arg treeNode) bool { return !arg.varies }), shown})
 	}
-	// The functions that turn values into text are labelled immutable, and a stable operator may be inlined as one.
-	shows := !n.varies && (n.tag == "COERCEVIAIO" || r.functions[n.operator].stable) || r.isComputed(n)
-	if shows || id != 0 && slices.ContainsFunc(n.args, func(arg treeNode) bool { return !arg.varies && !shownAlike[arg.dataType] }) {
+	// The functions that turn values into text are labelled immutable, and || of text with another type is inlined as one.
+	if !n.varies && (n.tag == "COERCEVIAIO" || r.functions[n.operator].stable && strings.HasSuffix(r.functions[n.operator].name, "cat")) || r.isComputed(n) {
 		r.applied = append(r.applied, application{})
 	}
 }
@@ -80,7 +80,7 @@ var shownAlike = map[uint32]bool{typeBool: true, 20: true, 21: true, 23: true, 1
 func (w *walker) noteApplied(call *pg.FuncCall) {
 	_, name := w.qualified(call.Funcname)
 	for _, f := range w.find(name).functions {
-		w.Applies = append(w.Applies, application{f.Node, givenOf(call.Args, mayBeConstant)})
+		w.Applies = append(w.Applies, application{Function: f.Node, Given: givenOf(call.Args, mayBeConstant)})
 	}
 }
 
@@ -140,7 +140,7 @@ func (k *keeping) apply(call application) {
 	case rest.Flags&immutable != 0 && call.Given == givenAll:
 		k.compute(function)
 	case rest.Flags&inlinable != 0 && function.Switches == nil && rest.Traits&hasSetClause == 0:
-		k.inline(function, rest, call.Given)
+		k.inline(function, rest, call)
 	}
 }
 
@@ -160,7 +160,7 @@ func (k *keeping) compute(function *node) {
 }
 
 // inline takes a function whose body may be kept. One that reads a table is always called instead.
-func (k *keeping) inline(function, rest *node, outer given) {
+func (k *keeping) inline(function, rest *node, outer application) {
 	body := function
 	for _, id := range function.Uses {
 		if u := k.catalog.unit(id); id.kind() == ofBody && u != nil && u.node(id) != nil {
@@ -171,11 +171,11 @@ func (k *keeping) inline(function, rest *node, outer given) {
 	if f == nil || readsRelation(f) {
 		return
 	}
-	k.Settings = k.Settings || f.Traits&FoldsSetting != 0
+	k.Settings = k.Settings || outer.Shown || f.Traits&FoldsSetting != 0
 	k.noteFunction(rest)
 	k.read(body, f)
 	for _, call := range slices.Concat(f.Applies, rest.Applies) {
-		if outer != givenNone { // any of its arguments may be one of those constants
+		if outer.Given != givenNone { // any of its arguments may be one of those constants
 			call.Given = givenAll
 		}
 		k.apply(call)

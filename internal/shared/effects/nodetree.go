@@ -30,7 +30,7 @@ type treeNode struct {
 	tables          []treeNode
 	onConflict      bool
 	isCast          bool
-	varies          bool // a column, a parameter or a domain's value is in it
+	varies          bool // a column, a parameter, a domain's value or a call such as now() is in it
 	isTest          bool // an operator that gives a truth value
 	ofTime          bool // it is a column of times, or computed from one
 	ofID            bool // it is a column of integers or UUIDs, any of which may be generated
@@ -128,9 +128,6 @@ func (r *treeReader) value(first string, into *[]treeNode) {
 
 func (r *treeReader) object() treeNode {
 	n, before := treeNode{tag: r.token()}, r.variables
-	if n.tag == "VAR" || n.tag == "PARAM" || n.tag == "COERCETODOMAINVALUE" {
-		r.variables++
-	}
 	if n.tag == "QUERY" {
 		r.queries = append(r.queries, &n)
 		defer func() { r.queries = r.queries[:len(r.queries)-1] }()
@@ -145,6 +142,9 @@ func (r *treeReader) object() treeNode {
 		}
 	}
 	r.flag(r.node, nodeEffects(n.tag))
+	if f := r.functions[n.function]; f.stable || f.volatile || n.tag == "VAR" || n.tag == "PARAM" || n.tag == "COERCETODOMAINVALUE" || n.tag == "SQLVALUEFUNCTION" {
+		r.variables++
+	}
 	n.varies = r.variables > before
 	r.noteApplied(n)
 	r.noteFolding(n)
