@@ -43,7 +43,10 @@ func (s *Session) prelude(stmts []effects.Statement, bind []byte) (changed bool)
 			s.run(sqlDiscardPlans, exchange.Prelude)
 			b.reuse.Discarded(b.reuse.DiscardSent())
 		}
-		c.Apply(kept)
+		if c.Apply(kept); modules != nil { // a module that is loaded in the transaction of a reset takes the value from before it
+			s.run(sqlCommit, exchange.Prelude)
+			s.run(sqlBeginPrelude, exchange.Prelude)
+		}
 		if s.backend.loadModules((*sender)(s), modules, exchange.Prelude); proves {
 			s.proveProxy(exchange.Prelude)
 		}
