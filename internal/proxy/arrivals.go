@@ -12,6 +12,7 @@ import (
 	"holdfast/internal/proxy/keeper"
 	"holdfast/internal/proxy/netloop"
 	"holdfast/internal/proxy/relay"
+	"holdfast/internal/proxy/relay/standin"
 	"holdfast/internal/proxy/relay/takeover"
 	"holdfast/internal/proxy/session"
 	"holdfast/internal/shared/control"
@@ -141,6 +142,9 @@ func (a *arrivals) resume(from *netloop.Inherited, in *takeover.Inherited) error
 	p := a.p
 	p.admissions.arrivedAt = time.Now()
 	in.InputCame(from.InputAt)
+	if in.Encryption == "" { // the release before did not note it
+		in.Encryption = standin.EncryptionBy(from.Secure())
+	}
 	var conn *netloop.Conn
 	return p.relay.TakeOver(in, a.blank, func(s *relay.Session) (_ relay.Link, err error) {
 		if conn, err = p.loop.Resume(from, s); err == nil {

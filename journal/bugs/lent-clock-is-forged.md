@@ -25,7 +25,7 @@ A standby now has the file too. And an empty file, as on a full disk, no longer 
 Removing the schema would have failed every block with an `updated_at` trigger that has seen its time.
 
 **Upgrades.** A proxy of the release before counts on an error for a proof that is not taken, and would have gone on with the wrong time. So its proofs are still honoured. Only such a proxy makes one.
-A new proxy gets 40001 until the primary's agent has replaced the functions.
+Our first version gave a new proxy 40001 beside old agents, as a tester, a model, showed. So it also sends a proof of the old form, with a third part for which the new schema refuses it.
 
 **Cost.** One more short statement, in the same packet, for a block that reads the clock before it writes. One round trip in a replay that lends the time. The counts of `test/cost` are the same.
 

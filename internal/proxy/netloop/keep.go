@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"holdfast/internal/proxy/checkpoint"
@@ -315,6 +316,13 @@ func Inherit(fd int, saved *checkpoint.Saved) (*Inherited, error) {
 	}
 	in.intake, err = saved.Intake(hasRead - read)
 	return in, err
+}
+
+// Secure reports whether its client uses TLS. That is not known of a Unix socket without, which may be one end of a Splice.
+func (in *Inherited) Secure() (secure, known bool) {
+	address, err := syscall.Getsockname(in.fd)
+	_, local := address.(*syscall.SockaddrUnix)
+	return len(in.tls) > 0, len(in.tls) > 0 || err == nil && !local
 }
 
 // findPlaceAfterReset reports whether it has. If not, only the input that the checkpoint has is carried out.

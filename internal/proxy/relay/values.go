@@ -134,7 +134,7 @@ func (w *work) checkValues(stmts []effects.Statement, plan *generated.Plan, own 
 func (s *Session) withClock(plan *generated.Plan, send func()) {
 	time := plan.LentTime()
 	if time != "" {
-		s.run(sqlLendClock, exchange.Support, []byte(s.class.db.ClockProof(s.backend.id.PID, s.w.values.Start(), time)))
+		s.run(sqlLendClock, exchange.Support, s.class.db.ClockProofs(s.backend.id.PID, s.w.values.Start(), time)...)
 	}
 	if send(); time != "" {
 		s.run(sqlReturnClock, exchange.Support)

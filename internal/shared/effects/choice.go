@@ -83,6 +83,9 @@ func (w *walker) leaningOf(c choice) leaning {
 			w.top.Fresh |= ChoosesByParameters
 		}
 	}
+	if !stores && choosing.flags == 0 && !byCode {
+		w.top.Fresh |= ChoosesSteadily
+	}
 	if !stores && (choosing.flags == 0 && !byCode || w.namesRows(c) && !w.usesMore(c)) {
 		return rest
 	}

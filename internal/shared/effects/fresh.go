@@ -35,6 +35,8 @@ const (
 	StoresUUID7
 	// StoresWallClock means the same of a value of clock_timestamp() or statement_timestamp().
 	StoresWallClock
+	// ChoosesSteadily means that its condition for the rows that it changes has no clock, no code and no other table in it.
+	ChoosesSteadily
 )
 
 // wallClocks read the time without being of TransactionTime.

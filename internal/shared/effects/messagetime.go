@@ -81,6 +81,7 @@ func mixesClocks(statements []Statement) bool {
 		if st.Flags&Writes != 0 {
 			stored |= st.Clocks
 		}
-		return mixes && (st.ReadsRows || slices.ContainsFunc(st.WritesTo, func(t TableChanges) bool { return t.Changes != NewKey }))
+		changesRows := slices.ContainsFunc(st.WritesTo, func(t TableChanges) bool { return t.Changes != NewKey })
+		return mixes && (st.ReadsRows || changesRows && st.Fresh&ChoosesSteadily == 0)
 	})
 }

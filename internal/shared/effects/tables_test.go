@@ -279,6 +279,24 @@ func TestWhichWritesChooseByFreshValues(t *testing.T) {
 	}
 }
 
+func TestAQueryMixesItsClocksOnlyIfOneChoosesRows(t *testing.T) {
+	conn, _ := fixtureFor(t, 18).newDatabase(t, "")
+	execute(t, conn, tablesSchema)
+	a := AnalyzerOf(t, load(t, conn))
+	for text, whole := range map[string]bool{
+		"update counters set at = now() where id = 1":                  false,
+		"update counters set at = now() where n > 0":                   false,
+		"update counters set n = 1 where at < now() returning id":      true,
+		"update counters set live = at < now() where id = 1":           true,
+		"insert into heap select id from counters where at <= now()":   true,
+		"delete from counters where at < current_timestamp and id = 1": true,
+	} {
+		if got := a.Analyze([]byte("insert into counters (id, at) values (1, statement_timestamp()); "+text), Lexing{}).Statements; (len(got) == 1) != whole {
+			t.Errorf("%s: it is %d statements", text, len(got))
+		}
+	}
+}
+
 // Any statement with an operator has a stand-in among its names, which is a catalog's name too.
 func TestAnOperatorIsNoTableOfAReplay(t *testing.T) {
 	conn, _ := fixtureFor(t, 18).newDatabase(t, "")

@@ -58,7 +58,7 @@ func (db *Copy) Watched() bool { return db.watched.secret != "" }
 // Proof is the value of probe.AnnouncedSetting that tells the trigger so on one backend.
 func (db *Copy) Proof(pid uint32) string { return probe.ProxyProof(db.watched.secret, pid) }
 
-// ClockProof is the value of probe.ClockSetting that gives one transaction a time.
-func (db *Copy) ClockProof(pid uint32, began []byte, time string) string {
-	return probe.ClockProof(db.watched.secret, pid, began, time)
+// ClockProofs are the arguments of probe.LendClock that give one transaction a time.
+func (db *Copy) ClockProofs(pid uint32, began []byte, time string) [][]byte {
+	return [][]byte{[]byte(probe.ClockProof(db.watched.secret, pid, began, time)), []byte(probe.OlderClockProof(db.watched.secret, pid, time))}
 }

@@ -30,6 +30,20 @@ func EncryptionOf(c *tls.ConnectionState) Encryption {
 	return Encryption(strings.Join(columns, "\x00"))
 }
 
+// EncryptionBy is for a connection whose handshake is forgotten.
+func EncryptionBy(secure, known bool) Encryption {
+	switch {
+	case !known:
+		return ""
+	case secure:
+		return undescribed
+	}
+	return Plain
+}
+
+// undescribed is that of a connection with TLS, of which no more is known.
+const undescribed Encryption = "+"
+
 // slashed spells a name as the server does, and cuts it likewise.
 func slashed(name pkix.Name) string {
 	const longest = 63
@@ -46,6 +60,8 @@ func (e Encryption) row(ascii bool) control.TLS {
 		return control.TLS{}
 	case Plain:
 		return control.TLS{Used: new(false)}
+	case undescribed:
+		return control.TLS{Used: new(true)}
 	}
 	var c [5]string
 	copy(c[:], strings.Split(string(e), "\x00"))

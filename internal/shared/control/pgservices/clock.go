@@ -15,7 +15,8 @@ var (
 	// lentBody gives what follows a proof that holds, or else NULL. Any role can set the path and the setting, so it never fails.
 	// The second digest is that of a proxy of the release before, whose LendClock counts on an error for a proof that is not taken.
 	lentBody = spellClock(`select lent from current_setting('SETTING', true) proof, substr(proof, 65) lent where case when lent <> '' then exists (
-    select from unnest(array[concat(' clock ', pg_backend_pid(), ' ', encode(timestamptz_send(now()), 'hex')), concat(' time ', pg_backend_pid())]) scope,
+    select from unnest(array[concat(' clock ', pg_backend_pid(), ' ', encode(timestamptz_send(now()), 'hex')),
+        case when split_part(lent, 'MARK', 3) = '' then concat(' time ', pg_backend_pid()) end]) scope,
       pg_read_file('SECRET_FILE', 0, SECRET_LENGTH, true) secret
     where length(secret) = SECRET_LENGTH and left(proof, 64) = encode(sha256(convert_to(secret || scope || ' ' || lent, 'SQL_ASCII')), 'hex')) end`)
 

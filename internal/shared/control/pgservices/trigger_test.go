@@ -178,7 +178,7 @@ func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
 			return began
 		}
 		lend := func(proof string) error {
-			_, err := r.conn.Exec(t.Context(), probe.LendClock, proof)
+			_, err := r.conn.Exec(t.Context(), probe.LendClock, proof, probe.OlderClockProof(secret, pid, then))
 			return err
 		}
 		var used string
@@ -202,6 +202,7 @@ func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
 			},
 			"another backend's":  func(began []byte) string { return probe.ClockProof(secret, pid+1, began, then) },
 			"another secret's":   func(began []byte) string { return probe.ClockProof("", pid, began, then) },
+			"the older schema's": func([]byte) string { return probe.OlderClockProof(secret, pid, then) },
 			"an earlier block's": func([]byte) string { return used },
 		} {
 			forged := forge(begin())
@@ -217,6 +218,12 @@ func TestOnlyAProxyCanLendABackendATime(t *testing.T) {
 		r.exec(t, fmt.Sprintf("begin; set local %s = '%x%s'", probe.ClockSetting, sha256.Sum256(fmt.Append(nil, secret, " time ", pid, " ", then)), then))
 		if r.value(t, probe.ClockSchema+".now() = '"+then+"'") != "true" {
 			t.Error("a proxy of the release before would go on with another time")
+		}
+		r.exec(t, "rollback; reset role; alter function "+probe.ClockSchema+".lent() rename to renamed")
+		r.exec(t, "create or replace function "+probe.ClockSchema+".now() returns timestamptz return split_part(substr(current_setting('"+probe.ClockSetting+"'), 65), '|', 1)::timestamptz")
+		testkit.Must(t, lend(probe.ClockProof(secret, pid, begin(), then)))
+		if r.value(t, "current_setting('"+probe.ClockSetting+"')") != probe.OlderClockProof(secret, pid, then) {
+			t.Error("the schema of the release before is given a proof that it does not take")
 		}
 	})
 }
