@@ -25,8 +25,8 @@ They have the name of a backup label of timeline 0, which archives take and no r
 
 ## The placeholders below
 
-Some of them exist already after a second founding, and the server's archiver cannot tell that from a failure. So the founding stores them itself, eight at a time, and moves the mark past them.
-Without a `restore_command`, a file counts as there if it is refused twice, with another file taken in between. An upgrade stores none and withdraws its earlier WAL, since no backup leads to it.
+Some of them exist already after a second founding, and the server's archiver cannot tell that from a failure. So the founding stores them itself, one at a time and downwards, and moves the mark past them. [Eight at a time failed](bugs/founding-misuses-the-archive.md).
+Without a `restore_command`, a file counts as there if it is refused five times, with other files taken in between. An upgrade stores none and withdraws its earlier WAL, since no backup leads to it.
 
 The first version moved an adopted database's mark too. A new primary offers again whatever lies beyond a mark, so with `test ! -f`, three runs of eight had a file refused for good. That mark now stays zero, and the status files say what is stored.
 
@@ -34,6 +34,8 @@ The first version moved an adopted database's mark too. A new primary offers aga
 
 - An upgrade still skips by the note in the agent's role. That now only chooses the size of the gap, and the claim decides.
 - A cluster that goes on after `--undo` meets the upgrade's run after about 200 epochs. `holdfast check` then fails.
-- The first adoption of a plain server goes ahead with an archive that overwrites and cannot be read. Nothing shows that the directory is a copy.
+- The first adoption of a plain server goes ahead with an archive that overwrites and cannot be read, and so does a major upgrade. Nothing shows that either has been done before.
+- pgBackRest's expiry deletes the labels, and the histories below its oldest backup. A claim also asks for its epoch's own history, which finds an earlier founding only until that has a backup in a later epoch and no older one.
+- From the last placeholder until the epoch's own history is archived, the latest timeline is a placeholder, and a restore must name its timeline.
 - A run that an earlier release began beyond a gap has no label, and is found only if it covers the claimed timeline.
 - A new, empty cluster claims nothing, and neither does one that turns archiving on later. `history_command` is not asked.

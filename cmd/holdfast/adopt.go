@@ -84,12 +84,17 @@ func adopt(ctx context.Context, f *config.File, order postgres.Order) error {
 
 // checkSourceGone leaves out the new cluster's own servers, which may have the addresses of the old one's.
 func checkSourceGone(ctx context.Context, f *config.File, node engine.Options) error {
-	return postgres.CheckSourceGone(ctx, node, func(addr string) string {
+	err := postgres.CheckSourceGone(ctx, node, func(addr string) string {
 		if slices.ContainsFunc(f.Nodes, func(n config.Node) bool { return n.SQL == addr }) {
 			return ""
 		}
 		return cmp.Or(f.Routes[addr], addr)
 	})
+	if errors.Is(err, postgres.ErrSourceUnknown) {
+		fmt.Printf("Warning: %v, so Holdfast cannot tell whether that has stopped. Make sure of it, or both will write to one archive.\n", err)
+		return nil
+	}
+	return err
 }
 
 func adoptOpened(ctx context.Context, f *config.File, node engine.Options, order postgres.Order) error {

@@ -1,15 +1,13 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"holdfast/internal/agent/engine"
 	"holdfast/internal/agent/postgres/archiver"
@@ -23,8 +21,8 @@ import (
 
 const blockTimelines = 100
 
-// parallelOffers is how many of the archive's commands run at once. A founding waits for over a hundred.
-const parallelOffers = 8
+// blindRounds is how often an archive that cannot be read must refuse a file, and take another, before it counts as having it.
+const blindRounds = 5
 
 func blockName(block uint64) string { return labelName(uint32(block)) } //nolint:gosec // timelines have 32 bits
 
@@ -79,6 +77,11 @@ func (a *archiveAccess) claimFrom(ctx context.Context, founding, timeline uint64
 }
 
 func (a *archiveAccess) claim(ctx context.Context, founding, timeline uint64) (bool, error) {
+	if a.restore != "" { // retention may have taken the labels, and the placeholders
+		if has, err := a.has(ctx, a.historyName(timeline+1)); has || err != nil {
+			return false, err
+		}
+	}
 	block := timeline / blockTimelines
 	if fresh, err := a.take(ctx, blockName(block)); !fresh {
 		return false, err
@@ -130,42 +133,59 @@ func (a *archiveAccess) take(ctx context.Context, name string) (fresh bool, err 
 }
 
 // storeHistories leaves no gap from one timeline to another. The server's archiver could not tell a file that the archive has from one that it fails to take.
-func (a *archiveAccess) storeHistories(ctx context.Context, first, last uint64) error {
+// It runs one command at a time, as the server does. It goes downwards, so that until the end no restore takes a placeholder for the latest timeline.
+func (a *archiveAccess) storeHistories(ctx context.Context, first, claimed, last uint64) error {
 	if err := a.wal.WriteHistories(nil, last); err != nil {
 		return err
 	}
 	mark, _ := a.archive.ReadMark()
-	var offers errgroup.Group
-	offers.SetLimit(parallelOffers)
-	for timeline := max(first, mark.Epoch+1, 2); timeline <= last; timeline++ {
-		offers.Go(func() error { return a.storeHistory(ctx, a.historyName(timeline)) })
+	var names []string
+	for timeline := last; timeline >= max(first, mark.Epoch+1, 2); timeline-- {
+		names = append(names, a.historyName(timeline))
 	}
-	return offers.Wait()
+	for round := range blindRounds {
+		time.Sleep(time.Duration(round) * 100 * time.Millisecond)
+		var refused []string
+		for _, name := range names {
+			if stored, err := a.storeHistory(ctx, name, name == a.historyName(claimed)); err != nil {
+				return err
+			} else if !stored && a.restore != "" {
+				return fmt.Errorf("archive_command fails for %s", name)
+			} else if !stored {
+				refused = append(refused, name)
+			}
+		}
+		if names = refused; len(names) == 0 {
+			return nil
+		} else if _, err := a.storeProbe(ctx); err != nil {
+			return err
+		}
+	}
+	var err error
+	for _, name := range names {
+		a.Opts.Log.Warn("the archive keeps refusing a history file while it takes others, so it must have one of that name", "file", name)
+		err = errors.Join(err, a.archive.SetStatus(name, archiver.Done))
+	}
+	return err
 }
 
-func (a *archiveAccess) storeHistory(ctx context.Context, name string) (err error) {
-	offer := func() (bool, error) { return a.runOn(ctx, a.command, filepath.Join("pg_wal", name)) }
-	var has bool
-	if a.restore != "" {
-		has, err = a.has(ctx, name)
-	} else {
-		has, err = offer()
-	}
-	switch {
-	case has || err != nil:
-	case a.command == "":
-		return a.archive.SetStatus(name, archiver.Ready)
-	case a.restore != "":
-		if has, err = offer(); !has {
-			err = cmp.Or(err, fmt.Errorf("archive_command fails for %s", name))
-		}
-	default: // a file that is refused again, just after another was taken, is there
-		if _, err = a.storeProbe(ctx); err == nil {
-			_, err = offer()
+// storeHistory reports false if the command refuses the file.
+func (a *archiveAccess) storeHistory(ctx context.Context, name string, claimed bool) (has bool, err error) {
+	if has = claimed && a.command != ""; !has && a.restore != "" {
+		if has, err = a.has(ctx, name); err != nil {
+			return false, err
 		}
 	}
-	if err != nil {
-		return err
+	if !has && a.command == "" {
+		return true, a.archive.SetStatus(name, archiver.Ready)
+	} else if !has {
+		text, err := os.ReadFile(a.DataPath("pg_wal", name))
+		if err != nil {
+			return false, err
+		}
+		if taken, err := a.offer(ctx, name, string(text)); !taken {
+			return false, err
+		}
 	}
-	return a.archive.SetStatus(name, archiver.Done)
+	return true, a.archive.SetStatus(name, archiver.Done)
 }

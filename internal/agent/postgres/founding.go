@@ -54,8 +54,8 @@ func (s *Server) prepareFounding(ctx context.Context, settled cluster.Position, 
 	}
 	defer os.RemoveAll(a.dir)
 	kind := s.adoptedKind()
-	if err := a.learnWays(ctx); errors.Is(err, errMayOverwrite) && kind == originalKind {
-		return nil
+	if err := a.learnWays(ctx); errors.Is(err, errMayOverwrite) && (kind == originalKind || kind == upgradedKind) {
+		return nil // nothing shows that another cluster has been where this one goes
 	} else if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (s *Server) prepareFounding(ctx context.Context, settled cluster.Position, 
 		return cluster.EpochTaken(claimed + 1)
 	}
 	if kind != upgradedKind {
-		if err := a.storeHistories(ctx, from, epoch-1); err != nil {
+		if err := a.storeHistories(ctx, from, claimed, epoch-1); err != nil {
 			return err
 		}
 		return s.archive.SkipTo(epoch-1, 0)
@@ -141,7 +141,8 @@ func (s *Server) openArchive(ctx context.Context, args []string) (*archiveAccess
 	if values["archive_mode"] == "off" || values["archive_library"] == "" && discarding.MatchString(a.command) {
 		return nil, nil
 	}
-	if err := cmp.Or(os.RemoveAll(a.dir), os.Mkdir(a.dir, 0o700), s.Tools.Own(a.dir)); err != nil {
+	statuses := filepath.Join(a.dir, "archive_status")
+	if err := cmp.Or(os.RemoveAll(a.dir), os.MkdirAll(statuses, 0o700), s.Tools.Own(a.dir), s.Tools.Own(statuses)); err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -157,16 +158,11 @@ func (s *Server) openPrivateArchive(ctx context.Context) (*archiveAccess, []stri
 	return a, args, err
 }
 
-// run reports whether a command has succeeded for a file of that name.
+// run reports whether a command has succeeded for a file of that name. A status above 125 is no answer, as for the server.
 func (a *archiveAccess) run(ctx context.Context, command, name string) (bool, error) {
-	return a.runOn(ctx, command, filepath.Join(filepath.Base(a.dir), name))
-}
-
-// runOn takes a path within the data directory. A status above 125 is no answer, as for the server.
-func (a *archiveAccess) runOn(ctx context.Context, command, path string) (bool, error) {
-	_, err := engine.Output(a.archiveCommand(ctx, command, path))
+	_, err := engine.Output(a.archiveCommand(ctx, command, filepath.Join(filepath.Base(a.dir), name)))
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 && exit.ExitCode() <= 125 {
-		a.Opts.Log.Debug("a command of the archive has said no", "file", filepath.Base(path), "error", err)
+		a.Opts.Log.Debug("a command of the archive has said no", "file", name, "error", err)
 		return false, nil
 	}
 	return err == nil, err
@@ -182,7 +178,12 @@ func (s *Server) archiveCommand(ctx context.Context, command, path string) *exec
 
 // offer takes no content for a file that does not exist.
 func (a *archiveAccess) offer(ctx context.Context, name, content string) (bool, error) {
-	path := filepath.Join(a.dir, name)
+	// An asynchronous command, such as pgBackRest's, takes only what is marked beside the file.
+	path, ready := filepath.Join(a.dir, name), filepath.Join(a.dir, "archive_status", name+archiver.Ready)
+	if err := a.Tools.WriteQuickly(ready, ""); err != nil {
+		return false, err
+	}
+	defer os.Remove(ready)
 	if content != "" {
 		if err := a.Tools.WriteQuickly(path, content); err != nil {
 			return false, err
@@ -221,6 +222,10 @@ func (a *archiveAccess) checkKeeps(ctx context.Context) error {
 	if taken, err := a.offer(ctx, name, "# Holdfast has overwritten this file in a test. It can be deleted.\n"); !taken {
 		return err
 	}
+	// An asynchronous command remembers its answer for a name until it has had another.
+	if _, err := a.storeProbe(ctx); err != nil {
+		return err
+	}
 	unread, err := a.offer(ctx, name, "")
 	if err != nil {
 		return err
@@ -256,9 +261,9 @@ func (a *archiveAccess) learnWays(ctx context.Context) error {
 	if a.restore != "" {
 		return a.checkFinds(ctx, a.restore)
 	}
-	err := a.checkKeeps(ctx)
-	if _, restore := a.readAdoption(); errors.Is(err, errMayOverwrite) && restore != "" && a.checkFinds(ctx, restore) == nil {
-		a.restore, err = restore, nil
+	if _, restore := a.readAdoption(); restore != "" && a.checkFinds(ctx, restore) == nil {
+		a.restore = restore
+		return nil
 	}
-	return err
+	return a.checkKeeps(ctx)
 }

@@ -19,6 +19,9 @@ import (
 
 const givenUp = "# given up"
 
+// noReplication is needed in agent.hba, since the agent's own rules admit replication from anywhere.
+const noReplication = "host replication all all reject"
+
 const (
 	plainMethod = ` (trust|password|md5|scram-sha-256|peer|ident)( map=\S+)?$`
 	anywhere    = `(all|0\.0\.0\.0/0|0\.0\.0\.0 0\.0\.0\.0|::0?/0)`
@@ -32,8 +35,12 @@ var (
 	admitsAll     = regexp.MustCompile(`^host all all ` + anywhere + plainMethod)
 	// tellsNobodyApart includes what initdb and Debian write.
 	tellsNobodyApart = regexp.MustCompile(`^(local (all|replication) (all|postgres)|host (all|replication|all,replication) all (` + anywhere + `|` + ownHost + `))` + plainMethod)
-	// bindsInServer is a rule that agent.hba can stand for: one that admits adds only a way past the proxies.
-	bindsInServer = regexp.MustCompile(`^\S+ replication | reject$`)
+	// bindsInServer is a rule that agent.hba can stand for. A server sees the proxy's address and TLS, and a rule that admits adds only a way past the proxies.
+	bindsInServer = regexp.MustCompile(`^host \S+ \S+ all reject$`)
+	// Physical replication goes past the proxies, and "all" does not match it.
+	replicates     = regexp.MustCompile(`^host\S* (\S+,)?replication[, ]`)
+	onlyReplicates = regexp.MustCompile(`^\S+ replication `)
+	replicatesAll  = regexp.MustCompile(`^host (all,)?replication all ` + anywhere + plainMethod)
 )
 
 // ruleTexts leaves out the lines that are given up.
@@ -50,9 +57,12 @@ func ruleTexts(text string) (rules []string) {
 func droppedRules(old, proxys string, agents []string) []string {
 	rules, inProxy, inServer := ruleTexts(old), ruleTexts(proxys), ruleTexts(strings.Join(agents, "\n"))
 	open := slices.ContainsFunc(rules, admitsAll.MatchString)
+	openToCopies, closed := slices.ContainsFunc(rules, replicatesAll.MatchString), slices.Contains(inServer, noReplication)
 	return slices.DeleteFunc(rules, func(rule string) bool {
-		return tellsNobodyApart.MatchString(rule) || open && admitsPlainly.MatchString(rule) ||
-			slices.Contains(inProxy, rule) || slices.Contains(inServer, rule) && bindsInServer.MatchString(rule)
+		plain, copied := admitsPlainly.MatchString(rule), slices.Contains(inServer, rule)
+		forClients := onlyReplicates.MatchString(rule) || open && plain || slices.Contains(inProxy, rule) || copied && bindsInServer.MatchString(rule)
+		forCopies := !replicates.MatchString(rule) || openToCopies && plain || copied && (closed || strings.HasSuffix(rule, " reject"))
+		return tellsNobodyApart.MatchString(rule) || forClients && forCopies
 	})
 }
 
@@ -91,8 +101,8 @@ func (s *Server) checkOldRules(ctx context.Context) error {
 	}
 	proxys, _ := os.ReadFile(s.Opts.ProxyRules) // there need be none
 	if dropped := droppedRules(string(old), string(proxys), s.Opts.HBA); len(dropped) > 0 {
-		return fmt.Errorf("the proxies would admit clients whom these lines of %s keep out: %q; copy each to proxy.hba_file, here and on every proxy's host, "+
-			"or to agent.hba if it rejects or is for replication, or else end it with %q", path, dropped, givenUp)
+		return fmt.Errorf("the cluster would admit clients whom these lines of %s keep out: %q; copy each to proxy.hba_file, here and on every proxy's host, "+
+			"or if it is for replication to agent.hba, with %q behind them, or else end it with %q", path, dropped, noReplication, givenUp)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"strings"
@@ -16,6 +18,9 @@ import (
 
 // serversFile has the addresses of the cluster's servers, one a line, so that every copy knows where its source runs. A trial keeps its source's.
 const serversFile = "holdfast.servers"
+
+// ErrSourceUnknown is for the database of a plain server, or of an earlier release.
+var ErrSourceUnknown = errors.New("the database does not say where its source runs")
 
 func (s *Server) noteServers(record cluster.Record) error {
 	var text strings.Builder
@@ -35,7 +40,12 @@ func CheckSourceGone(ctx context.Context, opts engine.Options, route func(addr s
 	if err != nil {
 		return err
 	}
-	text, _ := os.ReadFile(s.DataPath(serversFile)) // a plain server's backup has none
+	text, err := os.ReadFile(s.DataPath(serversFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrSourceUnknown
+	} else if err != nil {
+		return err
+	}
 	var asking errgroup.Group
 	for addr := range strings.FieldsSeq(string(text)) {
 		host, port, err := net.SplitHostPort(route(addr))

@@ -168,7 +168,9 @@ func (s *Server) beginTrial() error {
 func (s *Server) withdrawOffers() (err error) {
 	offers, _ := filepath.Glob(s.archive.StatusPath("*", archiver.Ready)) // fails only on a bad pattern
 	for _, path := range offers {
-		err = errors.Join(err, s.archive.SetStatus(strings.TrimSuffix(filepath.Base(path), archiver.Ready), archiver.Done))
+		if name := strings.TrimSuffix(filepath.Base(path), archiver.Ready); !strings.HasPrefix(name, noSegment) { // a claim's label, for a library
+			err = errors.Join(err, s.archive.SetStatus(name, archiver.Done))
+		}
 	}
 	return err
 }

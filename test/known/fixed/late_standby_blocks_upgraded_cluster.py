@@ -27,7 +27,7 @@ def steps(db):
         (site.dir / f"{name}.log").unlink()
     site.start(*site.names)
     wait_for(lambda: all("the agent has started" in (site.dir / f"{name}.log").read_text() for name in site.names), "an agent does not start")
-    assert not within(8, lambda: "cannot be adopted" in (site.dir / f"{primary}.log").read_text()), "the upgraded node has taken the old record"
+    assert not within(10, lambda: "cannot be adopted" in (site.dir / f"{primary}.log").read_text()), "the upgraded node has taken the old record"
 
     site.stop(late)
     site.must(*step_3, node=late)

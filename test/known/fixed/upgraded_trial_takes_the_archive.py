@@ -2,6 +2,7 @@
 
 Steps: open the backup of a cluster that archives as a trial. Upgrade that, start it and write a row.
 Expected: it is still a trial, the archive has no new file, and it cannot be kept while the real cluster runs.
+The real cluster can then be upgraded, and its next backup restores all its rows.
 Before: it put over 100 files there, under the timelines that the real upgrade took next.
 """
 
@@ -27,6 +28,14 @@ def steps(db):
     assert set(db.shared.glob("0000*")) == archived, "the trial has written to the real archive"
     real.open()
     assert "still answers" in trial.open().command("adopt", "--replace").stdout, "the upgraded trial has forgotten its source"
+    trial.stop()
+
+    real.upgrade()
+    real.open().back_up()
+    real.setup("INSERT INTO t SELECT generate_series(1, 20)")
+    real.stop()
+    rows = db.restore("SELECT count(*) FROM t")
+    assert rows == 21, f"the real cluster's restore has {rows} of 21 rows"
 
 
 case(steps, replicas=0)
