@@ -197,6 +197,10 @@ var rewritings = []generating{
 		admin: "create function up_to(int) returns setof int language plpgsql as 'begin return query select generate_series(1, $1); end'; create operator #^# (rightarg = int, function = up_to)"},
 	{name: "a set beside a UUID in FROM", refused: replay.RepliesDiffer, before: []string{
 		"Parse - insert into doc (u, v) select u, v from (select gen_random_uuid() u, unnest('{a,b}'::text[]) v) j returning u | Bind - - | Execute - 1 | Sync"}},
+	{name: "an unseen draw whose portal is run again", refused: replay.ValuesReordered,
+		before: []string{"Parse - insert into t (v) values ('0') returning v | Bind p - | Execute p 9 | Sync", "Execute p | Sync", insertOne}},
+	{name: "an unseen draw whose portal ends later", refused: replay.ValuesReordered,
+		before: []string{"Parse - insert into t (v) values ('0') returning v | Bind p - | Execute p 1 | Sync", "Execute p | Sync", insertOne}},
 	{name: "an escape in another encoding", refused: replay.ShowsGenerated,
 		before: []string{"Query set client_encoding = latin1", `Query insert into t (v) values (E'caf\u00e9') returning id`}},
 	{name: "an escape for bytes", refused: replay.HiddenClock, before: []string{`Query insert into t (v) values (E'caf\303\251') returning id`}},

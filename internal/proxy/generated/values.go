@@ -134,7 +134,7 @@ func (v *Values) find(at Place) (int, bool) {
 // open returns the entry that takes a reply, unless an earlier run has given that.
 func (v *Values) open(t Ticket, end int) *entry {
 	v.disordered, v.latest = v.disordered || t < v.latest, t
-	if v.forgotten || v.entries[t-1].told {
+	if v.forgotten || v.entries[t-1].told || v.entries[t-1].completed { // a further Execute of its portal does nothing
 		return nil
 	}
 	e := &v.entries[t-1]
@@ -161,7 +161,7 @@ func (v *Values) Rows(t Ticket, rows []byte, end, most int) {
 // Completed takes its CommandComplete.
 func (v *Values) Completed(t Ticket, tag []byte, end int) {
 	if e := v.open(t, end); e != nil {
-		e.completed, e.noRows = true, string(tag) == "INSERT 0 0"
+		e.completed, e.noRows = true, string(tag) == "INSERT 0 0" && len(e.rows) == 0 // the tag counts only the last Execute's
 		if count, is := bytes.CutPrefix(tag, []byte("SELECT ")); is {
 			e.selected, _ = strconv.Atoi(string(count)) // the server has written it
 		}
