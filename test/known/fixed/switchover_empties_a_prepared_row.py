@@ -20,7 +20,7 @@ def steps(db):
         db.setup("COMMIT PREPARED 'g'")
     wait_for(db.could_switch_over, "no standby could take over")
     result = db.holdfast("switchover")
-    need(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
     if not early:
         db.setup("COMMIT PREPARED 'g'")
     rows = db.once("SELECT count(*) FROM u")
@@ -28,7 +28,7 @@ def steps(db):
 
     db.setup("DROP TABLE u", "BEGIN", "CREATE UNLOGGED TABLE u AS SELECT 1", "PREPARE TRANSACTION 'g'")
     wait_for(db.could_switch_over, "no standby could take over")
-    need((result := db.holdfast("switchover")).returncode == 0, result.stderr)
+    assert (result := db.holdfast("switchover")).returncode == 0, result.stderr
     db.setup("COMMIT PREPARED 'g'")
     assert db.once("SELECT count(*) FROM u") == 1, "a switchover has emptied a table that a prepared transaction had made"
 

@@ -373,7 +373,7 @@ func (c *client) dismissed(e *wire.Error) {
 	c.w.seen["ended by "+e.Code]++
 	atLogin := c.key.PID == 0 && (e.Code == "53300" || (e.Code == "57P03" || e.Code == outOfMemory) && c.faulted())
 	tooSlow := c.scale > 1 && strings.Contains(e.Message, "missed notifications")
-	mayLoseState := c.faulted() || tooSlow || c.cancelled || c.setRefused || c.w.seen["ran schema"] > 0
+	mayLoseState := c.faulted() || tooSlow || c.cancelled || c.setRefused && strings.Contains(e.Message, "to change its settings") || c.w.seen["ran schema"] > 0
 	if !atLogin && (e.Code != "57P01" || !c.w.terminated) && (e.Code != "08006" || !mayLoseState) {
 		c.failf("was ended by %s: %s", e.Code, e.Message)
 	}
