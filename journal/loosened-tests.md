@@ -289,3 +289,16 @@ Judged by a reviewer who did not write the changes, a model.
 | `c_code_keeps_its_own_state` is split into `c_code_sets_the_seed`, fixed, and `c_code_keeps_its_own_setting`, open | Stricter | The seed has seven forms, may no longer be refused, and must pin no bystander. The setting has the same steps and check |
 | `audit_trigger_stores_a_stand_in` has lost its `EXECUTE` | Stricter | That form is the first of `audit_trigger_stores_a_lone_execute`, which must pass. The other two stay open, unchanged |
 | `cross_join_shows_anothers_temporary_schema` tries each form after each maker, and ends once each has met the other's schema | As strict | It has a fourth form, and each has up to 90 tries in place of 30. It takes 9 s in place of 22. This change is the reviewer's own |
+
+## With the fixes after 18bf6ada
+
+Testers (models) that had written none of the fixes compared each changed test with its predecessor.
+
+| Test | Change | Their finding |
+|---|---|---|
+| `switchover_empties_unlogged_table`, `invalid_index_loses_an_unlogged_table` | The refusals of the rewrite became successes | Looser in two points, as the product is: a failed shutdown no longer names the lost tables, nor keeps the small ones |
+| `audited_insert_loses_currval`, now within `audit_trigger_stores_a_stand_in` | It accepts 0A000 where a backend lacks the value | Looser: that is the fix's cost |
+| The relay's simulation | It accepts 08006 after a refused `SET` | It excused any later 08006, and now only that one |
+| `switchover_empties_a_prepared_row`, and two copies of upgrade cases | A failure gave no verdict, a last restore was dropped, and a wait was shorter | Restored |
+| `TestUpgradedProxyAnswersToItsSupervisor` | It waits until the new worker has the session, before it kills the keeper | Not reviewed. It had failed once under load, when both holders of a socket died |
+| `abandoned_write_overwrites_a_later_one` | `PAUSE` holds the write, in place of a full pool under JDBC | Not reviewed. It fails on 18bf6ada |

@@ -189,7 +189,7 @@ func (k *keeper) start(files map[string]int, channel int, variables ...string) (
 	if k.closed || k.stopping {
 		add(stopped, k.wake)
 	}
-	variables = append(variables, workerVariable+"="+strings.Join(names, "\n"))
+	variables = append(variables, workerVariable+"="+strings.Join(names, "\n"), starterVariable+"="+strconv.Itoa(os.Getpid()))
 	k.startedAt = time.Now()
 	k.starting, err = syscall.ForkExec("/proc/self/fd/"+strconv.Itoa(firstFile), os.Args, &syscall.ProcAttr{Env: append(Environment(false), variables...), Files: fds})
 	if err != nil {

@@ -25,6 +25,8 @@ const (
 	// workerVariable lists the names of a worker's files, one a line, from firstFile on.
 	workerVariable  = "HOLDFAST_WORKER"
 	standInVariable = "HOLDFAST_STAND_IN"
+	// starterVariable has the PID of the keeper that has started a worker.
+	starterVariable = "HOLDFAST_KEEPER"
 	// HandoverVariable is package handover's. The channel that goes with it is the file before firstFile.
 	HandoverVariable = "HOLDFAST_HANDOVER"
 	firstFile        = 4
@@ -145,7 +147,7 @@ func closeAll(fds ...int) {
 func Environment(worker bool) []string {
 	all := slices.DeleteFunc(os.Environ(), func(pair string) bool {
 		name, _, _ := strings.Cut(pair, "=")
-		return name == workerVariable || name == standInVariable || name == HandoverVariable
+		return name == workerVariable || name == standInVariable || name == starterVariable || name == HandoverVariable
 	})
 	if worker {
 		all = append(all, workerVariable+"=")

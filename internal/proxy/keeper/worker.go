@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -24,6 +25,8 @@ const (
 	// standInPause lets whoever kills all of a proxy's processes, one after another, get to the last.
 	standInPause = 100 * time.Millisecond
 )
+
+var errKeeperEnded = errors.New("the keeper has ended")
 
 // Inheritance returns the files that the keeper has started this worker with, by name.
 func Inheritance() map[string]*os.File {
@@ -139,6 +142,10 @@ func (w *Worker) Door() map[string]syscall.Conn {
 
 // Serve says that this worker takes new clients, and gives the keeper what the next would need.
 func (w *Worker) Serve(format uint32, files map[string]syscall.Conn) error {
+	// Its channel would not tell, if that keeper has died before it took the other end from the door.
+	if starter := os.Getenv(starterVariable); starter != "" && starter != strconv.Itoa(os.Getppid()) {
+		return errKeeperEnded
+	}
 	m := message{kind: serve, number: format, names: []string{executable}, fds: []int{int(w.self.Fd())}}
 	for name, file := range files {
 		// A copy, since a later keeper needs it too, and Fd would make a socket blocking.
@@ -251,7 +258,7 @@ func (w *Worker) Run(path string, log *slog.Logger, events Events) error {
 		w.mu.Unlock()
 		relieved := w.takeOffers(channel, events)
 		w.mu.Lock()
-		err := errors.New("the keeper has ended")
+		err := errKeeperEnded
 		if !w.unproven {
 			err = w.enlist()
 			closeAll(channel)

@@ -10,7 +10,7 @@ Cause: the check saw only committed rows, and the drain does not wait for prepar
 
 import os
 
-from lib import case, need, wait_for
+from lib import case, wait_for
 
 
 def steps(db):
