@@ -31,4 +31,4 @@ A proxy makes its socket and opens its lock file at its start, and they go from 
 
 A session on the socket takes 256 bytes more of shared memory, and its sends stay on the loop's thread. It saves two copies, two descriptors and a port. Neither design's speed has been measured.
 The kernel does not date a Unix socket's input, so a cancel from another proxy is judged by when the request was read.
-A keeper of commit 18bf6ada holds the lock and goes on relaying, so such a proxy needs a restart and not SIGUSR2.
+A keeper of commit 18bf6ada goes on relaying after SIGUSR2. We first only asked for a restart in the changelog, and a tester showed that `host` rules then let in a role that `local` ones reject. So the new worker takes the path from it.

@@ -58,6 +58,12 @@ func (o operator) OrderOld(ctx context.Context, order oversight.Order) (oversigh
 	}
 }
 
+// passAliasesOn has the processes from before an upgrade end their sessions whose names have moved.
+func (p *Proxy) passAliasesOn() error {
+	_, err := operator{p: p}.OrderOld(p.life, oversight.Order{Realias: true, Aliases: p.current.Load().file.Proxy.Aliases})
+	return err
+}
+
 // obey serves a successor's orders, and passes them on to the processes before this one.
 // Those go first, since sessions move the other way.
 func (p *Proxy) obey(successor *handover.Channel) {

@@ -133,5 +133,5 @@ func (p *Proxy) reload(f *config.File) error {
 	p.admin.Reconfigure(f)
 	p.acceptor.Reload(s.login)
 	p.order(func() { p.relay.Reconfigure(s.relay) })
-	return nil
+	return p.passAliasesOn()
 }

@@ -77,6 +77,9 @@ func (p *Proxy) takeOver() error {
 	p.receiving.Store(true)
 	go func() {
 		defer p.receiving.Store(false)
+		if err := p.passAliasesOn(); err != nil {
+			p.log.Warn("sessions that have yet to move keep their aliases", "error", err)
+		}
 		p.process.AwaitPredecessor()
 	}()
 	return nil

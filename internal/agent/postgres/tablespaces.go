@@ -162,6 +162,9 @@ func (s *Server) stampDue(oid string, notes map[string]int64) int64 {
 	if noted, has := notes[oid]; has {
 		return max(noted, changedAt(s.restampNote(oid)).Unix())
 	}
+	if dirs := s.tablespaces(oid); len(dirs) > 0 && s.stampOf(dirs[0]) == 0 {
+		return 0 // it is new, and its stamp has the clock's time, of which the others may be ahead
+	}
 	return s.stampOf(s.Opts.DataDir)
 }
 

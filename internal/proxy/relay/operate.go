@@ -112,6 +112,10 @@ func (r *Relay) Obey(o oversight.Order) (out oversight.Outcome) {
 		r.Resume(o.Database)
 	case o.Kill:
 		r.Kill(o.Database)
+	case o.Realias:
+		cfg := r.cfg
+		cfg.Aliases = o.Aliases
+		r.Reconfigure(cfg)
 	case o.List:
 		out.Clients = r.DescribeClients()
 	}

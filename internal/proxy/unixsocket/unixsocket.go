@@ -24,7 +24,7 @@ type Socket struct {
 
 // Open takes the files from inherited, or else makes them. It adds them to lasting.
 func Open(path string, inherited func(name string) *os.File, lasting map[string]syscall.Conn) (s *Socket, err error) {
-	lockPath := path + ".holdfast"
+	lockPath := path + ".holdfast-lock"
 	s = &Socket{path: path, lock: inherited(lockPath), listener: inherited(path)}
 	if s.lock == nil {
 		if s.lock, err = os.OpenFile(lockPath, os.O_CREATE|os.O_RDONLY|unix.O_NOFOLLOW, 0o600); err != nil {
@@ -63,7 +63,7 @@ func (s *Socket) Listen(ctx context.Context) (listening *os.File, err error) {
 	return listening, err
 }
 
-// bind replaces a socket that a crash has left, and no other file.
+// bind replaces a socket that a crash or an upgrade has left, and no other file.
 func (s *Socket) bind(fd int) error {
 	own, err := unix.Getsockname(fd)
 	if err != nil || own.(*unix.SockaddrUnix).Name == s.path { // an earlier worker has done it
@@ -71,13 +71,24 @@ func (s *Socket) bind(fd int) error {
 	}
 	other, err := net.Dial("unix", s.path)
 	if err == nil {
-		other.Close()
-		return errors.New("another server is listening there")
+		if other.Close(); !s.isRelayed() {
+			return errors.New("another server is listening there")
+		}
 	}
-	if info, statErr := os.Lstat(s.path); statErr == nil && info.Mode()&os.ModeSocket != 0 && errors.Is(err, unix.ECONNREFUSED) {
+	if info, statErr := os.Lstat(s.path); statErr == nil && info.Mode()&os.ModeSocket != 0 && (err == nil || errors.Is(err, unix.ECONNREFUSED)) {
 		_ = os.Remove(s.path) // or else Bind says why not
 	}
 	return os.NewSyscallError("bind", unix.Bind(fd, &unix.SockaddrUnix{Name: s.path}))
+}
+
+// isRelayed reports whether the socket is that of a keeper from before an upgrade, which passes its clients on as if they were on TCP.
+func (s *Socket) isRelayed() bool {
+	lock, err := os.Open(s.path + ".holdfast")
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	return errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
 
 // GiveUp follows a Listen that has succeeded, once the proxy is to take no more clients.

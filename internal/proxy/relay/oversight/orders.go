@@ -13,6 +13,9 @@ import (
 type Order struct {
 	Pause, Resume, Kill, List bool
 	Database                  string // "" for all
+	// Realias says that Aliases are now in force.
+	Realias bool
+	Aliases map[string]string
 }
 
 // Outcome answers an Order.

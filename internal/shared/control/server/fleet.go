@@ -43,6 +43,7 @@ type fleet struct {
 	members   map[string]*member
 	swept     map[process]time.Time // lost proxies' backends, and when they were ended
 	silent    map[string]time.Time  // by name, the proxies that were given up with their links open, and have not been back
+	parted    map[string]time.Time  // by name, when the links of others ended
 	drain     uint64                // numbers the present drain, so that a late answer to an earlier one does not count
 	sawShare  bool                  // some proxy has claimed one
 	closed    bool
@@ -85,7 +86,7 @@ type member struct {
 }
 
 func newFleet(s *Server, total int) *fleet {
-	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}, silent: map[string]time.Time{}}
+	f := &fleet{server: s, origin: time.Now(), budget: total, due: make(chan struct{}, 1), members: map[string]*member{}, swept: map[process]time.Time{}, silent: map[string]time.Time{}, parted: map[string]time.Time{}}
 	f.cancelsMoved = sync.NewCond(&f.mu)
 	f.door = newDoor(f)
 	f.offerPolls()
@@ -338,6 +339,8 @@ func (f *fleet) detach(m *member, conn net.Conn) {
 		return
 	}
 	m.conn, f.unlinkedAt = nil, time.Now()
+	maps.DeleteFunc(f.parted, func(_ string, at time.Time) bool { return time.Since(at) > relinkPatience })
+	f.parted[m.name] = f.unlinkedAt
 	if soon := time.Now().Add(control.RedialLimit); soon.Before(m.deadline) {
 		m.deadline = soon
 	}

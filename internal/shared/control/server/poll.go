@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"holdfast/internal/shared/control"
+	"holdfast/internal/shared/wait"
 )
 
 const (
 	// pollPatience is how long an agent waits for the answers.
 	pollPatience = 2 * time.Second
+	// relinkPatience is how long an order waits for a proxy whose link has ended. One that has stopped looks the same.
+	relinkPatience = 3 * time.Second
 	// absenceMemory is how long a silent proxy fails orders. Nothing tells a host that is lost for good from one that stalls.
 	absenceMemory = 10 * time.Minute
 )
@@ -31,6 +34,11 @@ func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply
 	reply := control.PollReply{Began: time.Now()}
 	var unasked []string
 	if q.Order != nil {
+		for f.expectsWorker() {
+			if err := wait.Sleep(ctx, planInterval); err != nil {
+				return reply, err
+			}
+		}
 		unasked = f.absent()
 	}
 	_, err := f.pollEach(ctx, q, func(a control.Answer) { reply.Answers = append(reply.Answers, a) })
@@ -40,6 +48,19 @@ func (f *fleet) poll(ctx context.Context, q control.Question) (control.PollReply
 		}
 	}
 	return reply, err
+}
+
+// expectsWorker reports whether a proxy's link has just ended, and it has no other. Its next worker would carry on with its sessions.
+func (f *fleet) expectsWorker() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	expected := maps.Clone(f.parted)
+	for _, m := range f.members {
+		if m.conn != nil && !m.heard.IsZero() && m.present.Err() == nil {
+			delete(expected, m.name)
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(expected)), func(at time.Time) bool { return time.Since(at) < relinkPatience })
 }
 
 // absent names the proxies that may come back, and would know nothing of an order.
