@@ -43,6 +43,10 @@ func joinsExecuted(s *Session) bool {
 	if first, last := effects.OneTime(stmts, clocks); !shows && first == last {
 		return true
 	}
+	if !shows && !effects.ShowsText(stmts) && !effects.FollowedWhole(stmts) {
+		s.refuse(errTimeNeedsCut)
+		return false
+	}
 	text := effects.KeptWhole(c.Text())
 	for _, name := range names {
 		target := s.statements.Get([]byte(name))

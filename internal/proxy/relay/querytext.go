@@ -23,6 +23,8 @@ var (
 	errTextNeedsStandIn = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may read its own text or time cannot be run as it is written"),
 		"The statement did not run. It may call current_query() or statement_timestamp(), and needs a value that only the proxy has, such as pg_backend_pid(), pg_stat_activity, or currval from an earlier transaction.",
 		"Read that value in a statement of its own, and pass it as a parameter.")
+	errTimeNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may call statement_timestamp() in several statements cannot be run whole"),
+		"The query did not run. It also has a command for cursors or channels, DISCARD, PREPARE TRANSACTION, or a savepoint that is not both made and ended within it.", "Send one statement at a time.")
 	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() or statement_timestamp() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )

@@ -35,6 +35,8 @@ func (s *Session) runScript() {
 		}
 	case c.Next() >= len(c.Query().Statements):
 		s.endScript()
+	case c.Query().Statements[0].Unfollowed:
+		s.refuse(errTimeNeedsCut)
 	case !answersReset(s, c.Query()) && !s.assignLocally():
 		s.runPiece()
 	}

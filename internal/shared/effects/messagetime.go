@@ -2,8 +2,8 @@ package effects
 
 import "slices"
 
-// A server reads the clock once for each message. That is statement_timestamp() in all of a Query's statements, and now() in each
-// transaction that begins within it. So a Query may not be cut between a statement that sees that time and an earlier one that sees any.
+// A server reads the clock once for each message. That is statement_timestamp() in all of a Query's statements.
+// So a Query may not be cut between a statement that sees that time and an earlier one that reads the wall clock.
 
 // Clocks is a set of those that a statement may read.
 type Clocks uint8
@@ -42,8 +42,7 @@ func (w *walker) settleClocks(s *Statement) {
 // prepared has the clocks of the prepared statements that they execute, and gets those that they prepare.
 func OneTime(statements []Statement, prepared map[string]Clocks) (first, last int) {
 	const none = -1
-	wall, anyClock, ended := none, none, none // the first to read the one and any, and the latter if its transaction is over
-	first = len(statements)
+	wall := none // the first to read that clock
 	for i := range statements {
 		st := &statements[i]
 		clocks := st.Clocks
@@ -53,23 +52,45 @@ func OneTime(statements []Statement, prepared map[string]Clocks) (first, last in
 			continue
 		case Execute:
 			clocks |= prepared[st.Name]
-		case Commit, Rollback, PrepareTransaction:
-			ended = anyClock
 		}
 		if clocks&StatementClock != 0 && wall != none {
-			first, last = min(first, wall), i
-		}
-		if clocks&(StatementClock|TransactionClock) != 0 && ended != none {
-			first, last = min(first, ended), i
+			first, last = wall, i
 		}
 		if clocks&WallClock != 0 && wall == none {
 			wall = i
 		}
-		if clocks != 0 && anyClock == none {
-			anyClock = i
+	}
+	return first, last
+}
+
+// FollowedWhole reports whether the proxy would still know a session's state if the statements went whole, or else pin it as for a DO.
+// It keeps cursors, channels and savepoints itself. So a savepoint must be made and released among them, unless they end its transaction.
+func FollowedWhole(statements []Statement) bool {
+	var made []string
+	outer := false // one of the session's savepoints has been used
+	for i := range statements {
+		switch st := &statements[i]; st.Kind {
+		case Plain:
+			if st.IsCursor || st.IsFetch || st.Flags == PrimaryOnly|Holds {
+				return false
+			}
+		case Begin, StartTransaction, Prepare, Execute, Deallocate, DeallocateAll:
+		case Commit, Rollback:
+			made, outer = nil, false
+		case Savepoint:
+			made = append(made, st.Name)
+		case Release, RollbackTo:
+			for len(made) > 0 && made[len(made)-1] != st.Name {
+				made = made[:len(made)-1]
+			}
+			if outer = outer || len(made) == 0; len(made) > 0 && st.Kind == Release {
+				made = made[:len(made)-1]
+			}
+		default:
+			return false
 		}
 	}
-	return min(first, last), last
+	return len(made) == 0 && !outer
 }
 
 // mixesClocks reports whether a statement may choose rows by one of now() and statement_timestamp(), after another has stored the other.

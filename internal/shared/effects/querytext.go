@@ -67,7 +67,7 @@ func tie(statements []Statement) (followed bool) {
 // keepWhole takes the statements of a text. If that may not be cut, and would have to be, they become
 // one, as in the body of a DO. With transaction control, or if it mixes the clocks, it is Unparsed, and so commits by itself.
 func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[]int) []Statement {
-	mixed := mixesClocks(statements)
+	mixed := mixesClocks(statements) && FollowedWhole(statements)
 	if len(statements) < 2 || !mixed && tie(statements) {
 		return statements
 	}
@@ -78,7 +78,7 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 		w.within(0, func(inner *walker) { inner.run(w.src) })
 	}
 	whole := w.finish()
-	whole.ShowsText = true
+	whole.ShowsText, whole.Unfollowed = true, !ShowsText(statements) && !FollowedWhole(statements)
 	for i := range statements {
 		st := &statements[i]
 		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)

@@ -19,8 +19,9 @@ BY_ID = [
     "SELECT audited(currval('parent_id_seq'))",
     "EXECUTE given(currval('parent_id_seq'))",
     f"BEGIN; {CURRVAL}; COMMIT",
+    f"{CURRVAL}; INSERT INTO parent DEFAULT VALUES",
 ]
-BY_PID = [PID, f"BEGIN; {PID}; COMMIT", "INSERT INTO child SELECT pid FROM pg_stat_activity WHERE pid = pg_backend_pid()", "BEGIN; EXECUTE own; COMMIT", "EXECUTE given(pg_backend_pid())"]
+BY_PID = [PID, f"BEGIN; {PID}; COMMIT", "INSERT INTO child SELECT pid FROM pg_stat_activity WHERE pid = pg_backend_pid()", "BEGIN; EXECUTE own; COMMIT", "SELECT 1; EXECUTE own", "EXECUTE given(pg_backend_pid())"]
 
 
 def steps(db):
