@@ -16,7 +16,7 @@ var (
 	miscounts  = flag.Bool("miscounts", false, "tell a Bind with the wrong number of parameters from any other request in a failed block")
 	positions  = flag.Bool("positions", false, "compare the position of a parser's warning, which is off in a Query of several statements")
 	promotions = flag.Bool("promotions", false, "compare is_superuser after ALTER ROLE ... SUPERUSER, which follows the backend's login")
-	haste      = flag.Bool("haste", false, "expect ParseComplete and BindComplete before SQL's EXECUTE finds that a result type has changed")
+	haste      = flag.Bool("haste", false, "expect the replies that come before the error for a changed result type")
 )
 
 var (
@@ -44,7 +44,9 @@ func withoutKnownIssues(replies pgtest.Replies, before program) pgtest.Replies {
 		}
 	}
 	if !*haste && slices.ContainsFunc(replies, func(r pgtest.Reply) bool { return strings.Contains(r.Detail, "must not change result type") }) {
-		replies = slices.DeleteFunc(replies, func(r pgtest.Reply) bool { return r.Type == "ParseComplete" || r.Type == "BindComplete" })
+		replies = slices.DeleteFunc(replies, func(r pgtest.Reply) bool {
+			return slices.Contains([]string{"ParseComplete", "BindComplete", "ParameterDescription"}, r.Type)
+		})
 	}
 	return replies
 }

@@ -28,12 +28,17 @@ func (d *difference) describe(p program) string {
 	return fmt.Sprintf("%s\n  directly:\n%s\n  through the proxy:\n%s\nThe program:\n%s", p[d.at], want, got, p[:d.at+1])
 }
 
-// departs reports whether got leaves want in a way that docs/compatibility.md states: with every backend busy, the proxy
-// accepts a bare prepare unseen. The session then has a statement that its direct twin lacks, so the program ends there.
+// refusal matches the errors that docs/custom-settings.md and docs/compatibility.md state for a setting
+// that may be unset, and for code that could reset a startup parameter.
+var refusal = regexp.MustCompile(`^ERROR (40001|0A000) .*cannot be (shown as unset|reset to its value from the startup packet)`)
+
+// departs reports whether got leaves want in a way that the manual states: by a refusal, or because with every backend busy
+// the proxy accepts a bare prepare unseen. The session then differs from its direct twin, so the program ends there.
 func departs(got, want pgtest.Replies) bool {
 	for i, reply := range got[:min(len(got), len(want))] {
 		if reply != want[i] {
-			return reply.Type == "ParseComplete" && want[i].Type == "ErrorResponse" && slices.Contains([]string{"ReadyForQuery", "ParseComplete"}, got[i+1].Type)
+			return refusal.MatchString(reply.Brief+" "+reply.Detail) ||
+				reply.Type == "ParseComplete" && want[i].Type == "ErrorResponse" && slices.Contains([]string{"ReadyForQuery", "ParseComplete"}, got[i+1].Type)
 		}
 	}
 	return false
@@ -150,9 +155,10 @@ const (
 
 // check is compare, but a difference that a slow machine can cause must show again, with more time.
 func (r *rig) check(p program) (d *difference, agreed int) {
+	wiped := r.cluster.reloaded // undoing the last program's reload is one too
 	d, agreed = r.compare(p, briefly)
 	for range 2 {
-		if d == nil || !d.mayBeSlowness(p) {
+		if d == nil || !wiped && !d.timedOut() && !p[:d.at].has("reload ") {
 			break
 		}
 		r.cluster.t.Logf("trying again after a difference at %s", p[d.at])
@@ -162,10 +168,6 @@ func (r *rig) check(p program) (d *difference, agreed int) {
 		d, agreed = r.compare(p, amply)
 	}
 	return d, agreed
-}
-
-func (d *difference) mayBeSlowness(p program) bool {
-	return d.timedOut() || p[:d.at].has("reload ")
 }
 
 func (d *difference) timedOut() bool {

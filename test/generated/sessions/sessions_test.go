@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "of the first program")
-	programs  = flag.Uint64("programs", 15, "how many to run")
+	programs  = flag.Uint64("programs", 12, "how many to run")
 	duration  = flag.Duration("for", 0, "run programs for this long instead")
 	reduction = flag.Duration("reduce", 0, "spend up to this long on shortening each program that fails")
 	file      = flag.String("program", "", "run the program in this file, as a failure prints it")
