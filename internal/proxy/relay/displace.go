@@ -83,7 +83,7 @@ func (s *Session) madeWay() bool {
 
 // noteStatementOver follows the last reply to one of the client's.
 func (w *work) noteStatementOver(e *expect) {
-	if effects.AnyQuery(e.fx) {
+	if len(e.fx) > 0 && effects.AnyQuery(e.fx[:1]) {
 		w.respite.Over()
 	}
 }
