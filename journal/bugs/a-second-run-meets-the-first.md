@@ -28,3 +28,5 @@ Only a server can keep `lock_timeout`: the proxy cannot tell whether a queued st
 **Cost.** A waiter with `lock_timeout`, or one that reads `currval`, holds its backend, as a block that has written does. A stacked write that overruns still has its whole timeout afterwards; its first run lasted 100 ms at most, in place of a wait in the queue.
 
 **Tests.** The cases, and `TestThoseWhoMadeWayRunAgainWhileOthersStillWaitForLocks`.
+
+The first form of this fix looked through all the rest of a Query at each reply, so 60,000 `SET LOCAL`s stalled the proxy for 7 s. `many_local_settings_stall` showed that, and is now in CI.

@@ -29,7 +29,7 @@ const (
 )
 
 // timed cases have a limit that takes free CPU to meet, so they run apart, one at a time.
-var timed = []string{"displaced_write_never_runs_again", "power_loss_behind_file_copy", "slow_link_empties_unlogged_tables", "starved_proxy_refuses_late", "tenants_migration_stalls_the_others"}
+var timed = []string{"displaced_write_never_runs_again", "many_local_settings_stall", "power_loss_behind_file_copy", "slow_link_empties_unlogged_tables", "starved_proxy_refuses_late", "tenants_migration_stalls_the_others"}
 
 // heavy cases are open ones that take many cores and a real disk, so nothing runs beside them.
 var heavy = []string{"bulk_load_stalls_every_commit", "failover_backlog_never_clears"}
