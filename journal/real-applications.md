@@ -140,3 +140,68 @@ None of 1,689 requests failed, no session ended, and the longest wait was 0.5 s.
 
 The recorder did not count its insert, which is within a function, as a write. So Sequelize showed 153 of 153 rescued beside a forecast of 90.4%, and the forecast was the right one.
 With it counted, 126 of 135 were rescued in 30 crashes, and the forecast was the same 93.3%. All nine failures were of `findOrCreate`, which [is not kept](generated-values.md#what-it-does-not-cover).
+
+## After a day's bug fixes
+
+18bf6ada and 4fb146e6, 61 commits later, took turns on a 32-core machine with nothing else on it, three runs each. The host kept the cores waiting for at most 7 s a run.
+Each run had two clusters at once, started after `scripts/applications --help` had installed and built everything:
+
+```sh
+export HOLDFAST_PG18=/opt/holdfast/pg18 HOLDFAST_GITEA=/opt/holdfast/gitea
+taskset -c 24-31 bin/applications --mode rate --window 1s --programs rails,django,sqlalchemy,jdbc,gorm --port 28000 &
+taskset -c 0-23 bin/applications --mode crash --faults 6 --port 27000
+```
+
+Over the three runs, 18bf6ada rescued 1,039 of 1,043 transactions that had written, and 4fb146e6 rescued 1,059 of 1,065. No program's share rescued, nor its median share of the direct rate, fell by five points.
+A program has only 8 to 37 such transactions in a run, so a small loss would not show.
+
+| Rescued, in each run | 18bf6ada | 4fb146e6 |
+|---|---|---|
+| Redmine | 20, 25, 16 (all) | 22, 28, 23 (all) |
+| Gitea | 17, 14, 18 (all) | **21 of 22**, 18 of 18, 13 of 13 |
+| Miniflux | 18, 18, 22 (all) | 22, 24, 21 (all) |
+| Django's admin | 23, 21, 21 (all) | 18, 21, 21 (all) |
+| MediaWiki | 10, 11, 12 (all) | 8, 10, 10 (all) |
+| River | 19, 21, 15 (all) | 20, 20, 20 (all) |
+| pg-boss | 24, 28, 21 (all) | 29, 25, 29 (all) |
+| PostGraphile | 16, 28, 32 (all) | 33, 22, 27 (all) |
+| Rails | 24, 30, 21 (all) | 26, 24, 33 (all) |
+| Django | 31, 36, 22 (all) | 31, 21, 32 (all) |
+| SQLAlchemy | 20, 23, 23 (all) | 24, 22, 20 (all) |
+| Sequelize | **29 of 31**, 27 of 27, **31 of 33** | **30 of 32**, **35 of 37**, **31 of 32** |
+| GORM | 31, 30, 26 (all) | 29, 24, 28 (all) |
+| PDO | 22, 28, 25 (all) | 23, 17, 22 (all) |
+| JDBC | 28, 29, 33 (all) | 25, 29, 28 (all) |
+| All fifteen | 332 of 334, 369 of 369, 338 of 340 | 361 of 364, 340 of 342, 358 of 359 |
+
+| In each run | 18bf6ada | 4fb146e6 |
+|---|---|---|
+| Apart: had read a changed row | 0, 0, 0 | Gitea 1, Django 1, 0 |
+| Failed requests | 2, 0, 2 | 3, 3, 1 |
+| Sessions ended | 0, 0, 0 | 0, 0, 0 |
+| Longest wait, ms | 214, 254, 281 | 252, 229, 284 |
+| Writes audited; none was wrong | 14,414; 15,277; 15,401 | 14,911; 15,042; 14,609 |
+| MediaWiki's 23505 on `objectcache_pkey`, which failed no request | 2, 0, 3 | 1, 0, 0 |
+| Gitea's requests | 350, 355, 340 | 326, 324, 328 |
+| Length of the run, s | 117, 118, 119 | 118, 120, 126 |
+
+All ten that were not rescued got 40001 with `rows_changed`, and the two set apart got it with `replies_differ`. Sequelize's share was 95.6% and then 95.0%, though the second pair of runs alone has it fall from 100% to 94.6%.
+Its failures are probably of `findOrCreate`, as above, but none was traced to its statements. Gitea made 6% fewer requests with 4fb146e6, and why is not known.
+
+With no fault, each figure is the median of five windows of 1 s: requests a second through the proxy, of those on direct connections. No request failed.
+
+| Program | Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Rails | 18bf6ada | 605 of 1,107, 54.7% | 623 of 1,126, 55.4% | 682 of 1,136, 60.0% |
+| | 4fb146e6 | 670 of 1,209, 55.4% | 711 of 1,284, 55.3% | 643 of 1,152, 55.8% |
+| Django | 18bf6ada | 991 of 1,715, 57.8% | 983 of 1,617, 60.8% | 952 of 1,636, 58.2% |
+| | 4fb146e6 | 1,090 of 1,975, 55.2% | 1,042 of 1,839, 56.7% | 759 of 1,378, 55.1% |
+| SQLAlchemy | 18bf6ada | 920 of 1,659, 55.4% | 811 of 1,501, 54.0% | 835 of 1,403, 59.5% |
+| | 4fb146e6 | 779 of 1,472, 52.9% | 889 of 1,484, 59.9% | 789 of 1,432, 55.1% |
+| JDBC | 18bf6ada | 1,647 of 3,738, 44.1% | 1,542 of 3,665, 42.1% | 1,580 of 3,542, 44.6% |
+| | 4fb146e6 | 1,592 of 3,579, 44.5% | 1,584 of 3,501, 45.3% | 1,336 of 3,128, 42.7% |
+| GORM | 18bf6ada | 1,174 of 2,990, 39.3% | 1,078 of 2,795, 38.5% | 1,149 of 2,747, 41.8% |
+| | 4fb146e6 | 1,090 of 2,776, 39.3% | 1,122 of 2,878, 39.0% | 1,009 of 2,478, 40.7% |
+
+Django's median share fell by 3 points, and was lower in every run. SQLAlchemy's and GORM's median rates through the proxy fell by 5.5% and 5.1%, while Rails's and Django's rose by 7.5% and 6.0%.
+Direct rates moved by more than that from run to run, so these runs cannot tell such changes from noise.
