@@ -18,6 +18,7 @@ Otherwise the Query goes whole, as [one that may call `current_query()`](audit-t
 
 **Tried and not kept.** The first fix sent any such Query whole, and also one that read `now()` on both sides of a `COMMIT`. A tester, a model, found four regressions. The proxy never learned of a savepoint, so a later `ROLLBACK TO` undid no `LISTEN`. `CLOSE ALL` missed a cursor that the proxy kept. And ordinary scripts on tables with `DEFAULT now()` were pinned for good, or refused for an `UNLISTEN`.
 So only listed kinds of statement go whole, and `now()` alone keeps no Query whole. Joining only the tied stretch would change which statement each place in the text stands for, throughout the relay, and has not been tried.
+The first two also showed with `current_query()`, and always had. Such a Query may still leave a savepoint, but is refused while the proxy keeps a cursor, and bars `LISTEN` and `UNLISTEN` in its transaction.
 
 **Left.** Each transaction of a Query has its own `now()`, where a server gives them one. That is the lesser harm, since nearly every table has such a default. `RESET ALL`, `PREPARE` or `EXECUTE` in a whole Query can still pin its session.
 `now()` in a Query's first transaction is the time of the proxy's own `BEGIN`, a moment before `statement_timestamp()`, where a server gives both the same value. Only a write with no marker escapes that. So a Query goes that way if it stores the one and may then choose rows by the other, and otherwise the two stored values can differ. Free text that calls the function is not seen.

@@ -47,6 +47,7 @@ type ending struct {
 	holdings leftBehind
 
 	discarded      *discarded
+	unfollowed     bool // a whole Query may have left a savepoint that the proxy does not know
 	paramsFixed    bool // the backend has gone on to report for others
 	ownedSequences bool // the backend's values were this session's until another followed it
 }

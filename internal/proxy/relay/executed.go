@@ -44,7 +44,7 @@ func joinsExecuted(s *Session) bool {
 		return true
 	}
 	if !shows && !effects.ShowsText(stmts) && !effects.FollowedWhole(stmts) {
-		s.refuse(errTimeNeedsCut)
+		s.refuse(errUnfollowed)
 		return false
 	}
 	text := effects.KeptWhole(c.Text())

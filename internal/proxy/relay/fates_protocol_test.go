@@ -37,7 +37,7 @@ var protocolFates = []fated{
 	{safelyLost, "txn: values hadError answeredTo firstJudged", "they serve a replay"},
 	{safelyLost, `work: sawRow; Pipeline: completed; Naming: owed named; risks: flags Risk; marks: warned rebegun supplied executing checking changedShape; attempt:
 		passed cutShort backendBlock backendStatus own query unusual executed snapshotTaken
-		rewritten shift; Flight: pending open implicit drain copying; ending: refusal paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
+		rewritten shift; Flight: pending open implicit drain copying; ending: refusal unfollowed paramsFixed ownedSequences; Epilogue: stage retries rollbacks resync;
 		Triggers: queryText fired noticed`, "they steer a run that is over"},
 	{derived, "signedToken: number text", "it is a copy of the commit's"},
 	{safelyLost, "routing: sharesSync", "it steers a run that is over"},

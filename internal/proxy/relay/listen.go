@@ -57,6 +57,10 @@ func (s *Session) listen(q *effects.Query, st *effects.Statement, more bool) boo
 		s.refuse(failure.Reserved(st.Name))
 		return false
 	}
+	if w.unfollowed {
+		s.refuse(errHiddenSavepoint)
+		return false
+	}
 	if !s.take(s.w.checkUsable()) || kind == session.Listened && !s.subscribe(st.Name) || !s.join(q, more) {
 		return false
 	}

@@ -53,6 +53,7 @@ func (s *Session) note(stmts []effects.Statement) {
 		w.commit.Run(commit.RiskOf(st, flags, w.inBlock()))
 		w.mayKeepSnapshot(st.Isolation == effects.Snapshot)
 		w.triggers.Note(st)
+		w.unfollowed = w.unfollowed || st.Unfollowed
 		s.noteBasis(st)
 	}
 	if cause := w.basis.Bar(w.asRun()); cause != "" {

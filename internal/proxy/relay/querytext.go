@@ -23,8 +23,10 @@ var (
 	errTextNeedsStandIn = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may read its own text or time cannot be run as it is written"),
 		"The statement did not run. It may call current_query() or statement_timestamp(), and needs a value that only the proxy has, such as pg_backend_pid(), pg_stat_activity, or currval from an earlier transaction.",
 		"Read that value in a statement of its own, and pass it as a parameter.")
-	errTimeNeedsCut = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may call statement_timestamp() in several statements cannot be run whole"),
-		"The query did not run. It also has a command for cursors or channels, DISCARD, PREPARE TRANSACTION, or a savepoint that is not both made and ended within it.", "Send one statement at a time.")
+	errUnfollowed = failure.Explained(failure.New(failure.CodeUnsupported, "a query that may read its own text or time has a command that must be sent by itself"),
+		"The query did not run. It may call current_query() or statement_timestamp(), and has a command for cursors or channels, DISCARD, PREPARE TRANSACTION, or a savepoint that is not both made and ended within it.", "Send one statement at a time.")
+	errHiddenSavepoint = failure.Explained(failure.New(failure.CodeUnsupported, "LISTEN and UNLISTEN cannot follow a query that may call current_query() and leave a savepoint"),
+		"The statement did not run. A rollback to that savepoint would not undo it.", "Send SAVEPOINT by itself, or end the transaction first.")
 	errCommitNeedsText = failure.Explained(failure.New(failure.CodeUnsupported, "a deferred trigger that may call current_query() or statement_timestamp() needs a plain COMMIT"),
 		"The transaction did not commit. Its COMMIT has AND CHAIN, or is one of several statements in a query.", "Roll back, and run it again with COMMIT sent by itself.")
 )
@@ -49,6 +51,12 @@ func (w *work) checkText(stmts []effects.Statement) flow.Step {
 		return flow.GiveUpWith(failure.NotReplayed(replay.ShowsGenerated))
 	}
 	return flow.Step{}
+}
+
+// wouldLoseTrack reports whether a whole Query must be refused for what it may do to the cursors, channels and savepoints that the proxy keeps.
+// One that an audit trigger keeps whole may leave a savepoint, as drivers do, and then bars LISTEN and UNLISTEN in its transaction.
+func (s *Session) wouldLoseTrack(st *effects.Statement) bool {
+	return st.Unfollowed && (st.ForTime || s.cursors.Any())
 }
 
 // showsText reports whether statements that are about to run must go as they are written.

@@ -35,8 +35,8 @@ func (s *Session) runScript() {
 		}
 	case c.Next() >= len(c.Query().Statements):
 		s.endScript()
-	case c.Query().Statements[0].Unfollowed:
-		s.refuse(errTimeNeedsCut)
+	case s.wouldLoseTrack(&c.Query().Statements[0]):
+		s.refuse(errUnfollowed)
 	case !answersReset(s, c.Query()) && !s.assignLocally():
 		s.runPiece()
 	}

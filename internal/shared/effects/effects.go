@@ -179,7 +179,8 @@ type Statement struct {
 	Namesakes     bool   // some of its Sequences share a name, so it most likely means only one of those
 	Overloads     bool   // it calls currval or lastval by a name that a user's function has too, so Rewrite leaves them
 	ShowsText     bool   // it may call current_query(), or is a whole Query that may not be cut
-	Unfollowed    bool   // it is a Query that must go whole for its time, and is not FollowedWhole
+	Unfollowed    bool   // it is a whole Query, and is not FollowedWhole
+	ForTime       bool   // it is a whole Query only because of its time
 	Tied          bool   // it must come in one message with the statement before it
 	Connection    Connection
 	Clocks        Clocks

@@ -78,7 +78,7 @@ func (a *analysis) keepWhole(statements []Statement, s sqltext.Scanner, reads *[
 		w.within(0, func(inner *walker) { inner.run(w.src) })
 	}
 	whole := w.finish()
-	whole.ShowsText, whole.Unfollowed = true, !ShowsText(statements) && !FollowedWhole(statements)
+	whole.ShowsText, whole.ForTime, whole.Unfollowed = true, !ShowsText(statements), !FollowedWhole(statements)
 	for i := range statements {
 		st := &statements[i]
 		whole.Flags, whole.Needs = whole.Flags|st.Flags&^NeedsBlock, whole.Needs|st.Needs&(Replaced|Notifies)

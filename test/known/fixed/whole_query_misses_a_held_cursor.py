@@ -1,25 +1,27 @@
 """A held cursor behaves as directly, or the session gets an explicit error (J1, I7).
 
-Steps: a table has DEFAULT now(). A session declares a small cursor WITH HOLD over 'old'. It then sends one Query: an insert, COMMIT, an insert, CLOSE ALL,
-and a DECLARE of the same name over 'new'. It fetches. With CONTROL=1 the column has no default.
-Expected: 'new', as directly, or an error.
-Before: 'old', from the cursor that was closed. Without the CLOSE ALL, the second DECLARE succeeds where a server gives 42P03.
+Steps: a table's default is now(), statement_timestamp() or current_query(). A session declares a small cursor WITH HOLD over 'old'.
+It then sends one Query: an insert, COMMIT, an insert, CLOSE ALL, and a DECLARE of the same name over 'new'. It fetches.
+Expected: 'new', as directly. Except with now(), the Query may get 0A000, and then does nothing.
+Before: 'old', from the cursor that was closed.
 """
 
-import os
+from lib import ask, case, failed, value
 
-from lib import ask, case, failed
+
+def fetches(db, function, may_refuse):
+    db.setup(f"CREATE TABLE {function} (v text DEFAULT {function}())")
+    session, insert = db.connect(), f"INSERT INTO {function} DEFAULT VALUES"
+    session.execute("DECLARE c CURSOR WITH HOLD FOR SELECT 'old'")
+    answer = ask(session, f"{insert}; COMMIT; {insert}; CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT 'new'")
+    got = answer.code if failed(answer) else None, ask(session, "FETCH c"), value(session, f"SELECT count(*) FROM {function}")
+    assert got == (None, "new", 2) or may_refuse and got == ("0A000", "old", 0), f"with {function}() the error, the row and the count were {got}"
 
 
 def steps(db):
-    db.setup(f"CREATE TABLE log (at timestamptz {'' if os.environ.get('CONTROL') else 'DEFAULT now()'})")
-    session = db.connect()
-    session.execute("DECLARE c CURSOR WITH HOLD FOR SELECT 'old'")
-    answer = ask(session, "INSERT INTO log DEFAULT VALUES; COMMIT; INSERT INTO log DEFAULT VALUES; CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SELECT 'new'")
-    if failed(answer):
-        assert answer.code == "0A000", f"the Query got {answer}"
-        return
-    assert (row := ask(session, "FETCH c")) == "new", f"FETCH gave {row!r}, from the cursor that was closed"
+    fetches(db, "now", False)
+    fetches(db, "statement_timestamp", True)
+    fetches(db, "current_query", True)
 
 
 case(steps, direct=True)
