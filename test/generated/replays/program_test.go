@@ -52,7 +52,7 @@ type program struct {
 
 func generate(seed int) *program {
 	p := &program{seed: seed, name: fmt.Sprint("_", seed), database: "app", settings: map[string]string{"timezone": "UTC"}}
-	d := &deriver{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), barred: slices.Sorted(maps.Keys(exclusions))}
+	d := &deriver{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
 	d.plainness, d.plain = pick(d.Rand, 0, 25, 50), map[string]bool{}
 	for range 2 + d.IntN(2) {
 		d.themes = append(d.themes, pick(d.Rand, slices.Sorted(maps.Keys(themes))...))

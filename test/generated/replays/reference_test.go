@@ -44,7 +44,7 @@ func rehearse(dsn string, p *program) (*program, *reference, error) {
 	}
 }
 
-// rehearseOnce returns the first step that fails, or -1.
+// rehearseOnce returns the first step that fails or is excluded, or -1.
 func rehearseOnce(dsn string, p *program, outsider *session) (ref *reference, failed int, err error) {
 	client, err := p.dial(dsn, p.settings)
 	if err != nil {
@@ -62,7 +62,7 @@ func rehearseOnce(dsn string, p *program, outsider *session) (ref *reference, fa
 			sender = outsider
 		}
 		got, err := sender.ask(distinctTimes.Replace(p.named(s.text)))
-		if err != nil || got.failure != "" && !s.mayFail {
+		if err != nil || got.failure != "" && !s.mayFail || excluded(s, got) {
 			return nil, i, err
 		}
 		ref.answers = append(ref.answers, got)

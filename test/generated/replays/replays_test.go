@@ -9,7 +9,9 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,13 +20,27 @@ var (
 	firstSeed = flag.Int("seed", 0, "begin with the round that has this seed")
 	duration  = flag.Duration("for", 0, "run for this long, in place of a fixed number of rounds")
 	version   = flag.Int("postgres", 18, "the release of PostgreSQL")
+	include   = flag.String("include", "", "keep the steps of this exclusion")
 	reduce    = flag.Bool("reduce", false, "run only the program of -seed, and drop what its failure does not need")
 )
 
 const usualRounds = 6
 
-// exclusions are the marks in the grammar that are never drawn, each with its case in test/known/cases.
-var exclusions = map[string]string{}
+// exclusions are the steps that a known issue breaks, under the name of its case in test/known/cases.
+// Each is matched against a step, a line break and its undisturbed answer.
+var exclusions = map[string]*regexp.Regexp{
+	"ids-reordered-after-second-execute": regexp.MustCompile(`(?s)(^|Execute - 1 \| )Execute .*\nINSERT 0 0`),
+	"stale-currval-in-suspended-portal":  regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ .*\nsuspended`),
+}
+
+func excluded(s step, got answer) bool {
+	for name, form := range exclusions {
+		if name != *include && form.MatchString(s.text+"\n"+strings.Join(got.lines, "\n")) {
+			return true
+		}
+	}
+	return false
+}
 
 func TestAnInterruptedProgramEndsAsAnUndisturbedOneOrIsRefused(t *testing.T) {
 	r := startRig(t, *version)
