@@ -29,8 +29,7 @@ const usualRounds = 6
 // exclusions are the steps that a known issue breaks, under the name of its case in test/known/cases.
 // Each is matched against a step, a line break and its undisturbed answer.
 var exclusions = map[string]*regexp.Regexp{
-	"ids-reordered-after-second-execute": regexp.MustCompile(`(?s)(^|Execute - 1 \| )Execute .*\nINSERT 0 0`),
-	"stale-currval-in-suspended-portal":  regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ .*\nsuspended`),
+	"stale_currval_in_a_suspended_portal": regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ .*\nsuspended`),
 }
 
 func excluded(s step, got answer) bool {
