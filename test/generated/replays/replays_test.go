@@ -29,7 +29,7 @@ const usualRounds = 6
 // exclusions are the steps that a known issue breaks, under the name of its case in test/known/cases.
 // Each is matched against a step, a line break and its undisturbed answer.
 var exclusions = map[string]*regexp.Regexp{
-	"stale_currval_in_a_suspended_portal": regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ .*\nsuspended`),
+	"stale_currval_in_a_suspended_portal": regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ (.*\nsuspended|[^|]*\| Sync\n)`),
 }
 
 func excluded(s step, got answer) bool {
