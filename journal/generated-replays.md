@@ -40,6 +40,7 @@ less for crashes.
 - A write whose rows depend on a fresh value or on elapsed time, since it has no reference.
 - An order of rows that changes without a commit, as with a new plan.
 - The tables after an error in the middle of a request that holds several transactions.
+- The times in a program with a Query of several transactions. The manual now lets each of those have its own `now()`.
 - A needless 40001 or 55000, other than in the totals. DDL in the transaction, and a rival that draws ids, are not generated.
 
 ## What failed
@@ -54,21 +55,21 @@ Most of the time goes into creating schemas. Three shared cores run three or fou
 
 ## What it found
 
-On 18bf6ada, about 6,000 programs in 28 minutes, while the grammar was still growing:
+On 18bf6ada, about 6,000 programs in 30 minutes, while the grammar was still growing:
 
 | Kind | Programs |
 |---|---|
-| In a Query with several transactions, `now()` moves on after a `COMMIT` or `ROLLBACK`. No fault is needed | about 50 |
+| In a Query with several transactions, `now()` moves on after a `COMMIT` or `ROLLBACK`. No fault is needed | about 60 |
 | `statement_timestamp()` moves on within a Query, after a savepoint command or in a deferred trigger's default. No fault is needed | 5 |
 | A replay gives one id to all the rows of a set-returning function in `VALUES` | 3 |
 | A replay stores other text for an escape such as `E'\303\251'` under LATIN1 or SJIS | 2 |
 | A replay stores ids out of order if an `INSERT`'s portal was executed a second time | 1 |
 | A portal has an old `currval`. No fault is needed | 1 |
 
-Later builds, which had fixes for the first four, ran about 5,000 different programs in 25 minutes, and CI's 240 for 25
-minutes more. The last two kinds were still there, and nothing else showed. [The first](bugs/second-execute-hides-a-draw.md)
-is fixed. [The second](../test/known/cases/stale_currval_in_a_suspended_portal.py) is a known issue, and can also store the
-old value, if an `INSERT` is bound before the draw and executed after it. The list `exclusions` drops its steps, and
+Later builds ran about 5,500 programs in 30 minutes, and CI's 240 for 25 minutes more. The first kind was gone, and then came
+back as a documented difference. Of the others, only the last two showed. [The ids' order](bugs/second-execute-hides-a-draw.md)
+is fixed. [The old `currval`](../test/known/cases/stale_currval_in_a_suspended_portal.py) is a known issue, as is an old `lastval`.
+Either can be stored, if a write is bound before the draw and executed after it. The list `exclusions` drops its steps, and
 `-include` keeps them. An exclusion is applied after a program is drawn, so that it changes no other seed's program.
 
 A kind that shows once in 6,000 programs is unlikely to show among CI's 240.

@@ -76,7 +76,8 @@ func abstract(lines []string) (shape []string, values []value) {
 }
 
 // differ says how two runs differ, other than in fresh values with one pattern of equality and order.
-func differ(want, got []string) string {
+// Values of the ignored source are not compared.
+func differ(want, got []string, ignored string) string {
 	wantShape, wantValues := abstract(want)
 	gotShape, gotValues := abstract(got)
 	if !slices.Equal(wantShape, gotShape) {
@@ -88,7 +89,7 @@ func differ(want, got []string) string {
 	}
 	for i, w1 := range wantValues {
 		for j, w2 := range wantValues[:i] {
-			if w1.source != w2.source {
+			if w1.source != w2.source || w1.source == ignored {
 				continue
 			}
 			g1, g2 := gotValues[i], gotValues[j]
@@ -131,9 +132,12 @@ func (r *run) judge() string {
 			states = r.ref.tables[done : done+2]
 		}
 	}
-	var difference string
+	var difference, ignored string
+	if slices.ContainsFunc(r.steps, step.mayHaveTwoTimes) {
+		ignored = "time"
+	}
 	for _, tables := range states {
-		if difference = differ(history(r.ref.answers[:done], tables), history(r.answers, r.tables)); difference == "" {
+		if difference = differ(history(r.ref.answers[:done], tables), history(r.answers, r.tables), ignored); difference == "" {
 			break
 		}
 	}
@@ -174,7 +178,7 @@ func TestTheOracleTellsRunsApart(t *testing.T) {
 		{fmt.Sprintf("910000001 %x", md5.Sum([]byte("910000001"))), fmt.Sprintf("910000034 %x", md5.Sum([]byte("910000001"))), false},
 		{"UPDATE 1", "UPDATE 2", false},
 	} {
-		if difference := differ([]string{c.want}, []string{c.got}); (difference == "") != c.same {
+		if difference := differ([]string{c.want}, []string{c.got}, ""); (difference == "") != c.same {
 			t.Errorf("%q against %q: %q", c.got, c.want, difference)
 		}
 	}

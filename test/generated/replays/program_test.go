@@ -35,6 +35,9 @@ type step struct {
 	several bool   // it holds more than one transaction
 }
 
+// mayHaveTwoTimes follows the manual: each transaction of a Query may have its own now(), where a server has one for all.
+func (s step) mayHaveTwoTimes() bool { return s.several && strings.HasPrefix(s.text, "Query") }
+
 // program is a schema, one session's requests, and the point at which they are interrupted.
 type program struct {
 	seed     int

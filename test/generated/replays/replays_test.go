@@ -32,13 +32,15 @@ var exclusions = map[string]*regexp.Regexp{
 	"stale_currval_in_a_suspended_portal": regexp.MustCompile(`(?s)(currval|lastval).* Bind x\d+ (.*\nsuspended|[^|]*\| Sync\n)`),
 }
 
+var testsTheTime = regexp.MustCompile(`(<|>=) now\(\)`)
+
 func excluded(s step, got answer) bool {
 	for name, form := range exclusions {
 		if name != *include && form.MatchString(s.text+"\n"+strings.Join(got.lines, "\n")) {
 			return true
 		}
 	}
-	return false
+	return s.mayHaveTwoTimes() && testsTheTime.MatchString(s.text)
 }
 
 func TestAnInterruptedProgramEndsAsAnUndisturbedOneOrIsRefused(t *testing.T) {
