@@ -49,7 +49,7 @@ The grammar grew between the runs. A program takes about 3 s on a busy machine.
 
 It also showed the `CONTEXT`, the Bind and the early 0A000 below.
 
-**On the code after it,** in about 500 programs and 32 minutes of one cluster, over several commits:
+**On the code after it,** in about 700 programs and 40 minutes of one cluster, over several commits:
 
 | Find | Outcome |
 |---|---|
@@ -58,6 +58,8 @@ It also showed the `CONTEXT`, the Bind and the early 0A000 below.
 | `CONTEXT` spells a function as for another session (`-signatures`), a `%TYPE` follows a new search path, and a reload is reported late (`-reports`) | Stated in the manual |
 | `is_superuser` changes early (`-promotions`), a warning has another position (`-positions`), 0A000 comes early (`-haste`), and a wrong Bind gets 25P02 (`-miscounts`) | Open, each with a case |
 | A setting of the server's configuration gets 40001 as if it were unset. The oracle takes that for the stated refusal | Open. Seed 3067 shows it on 18, and a short case did not |
-| A login is told of a default `application_name` that has been removed | Open. Seeds 3062 to 3065 in a row showed it on 18, and six short programs did not |
+| A login is told of a default `application_name` or `IntervalStyle` that has been removed, also several programs later | Open. Seeds 3062 to 3065 in a row showed it on 18, and 6052 to 6054 in a run from 6000 on 15. Six short programs did not |
+| On 18, seed 5010 lacks ParseComplete and BindComplete, 5064 lacks a notice, 5065 gets a 0A000 for a changed result type, and 5093 gets 23514 in place of 42883 | Not examined. Each may be the oracle's fault |
+| Seed 5004 differs in an OID within an error, and 5066 gets the 40001 that `docs/pinning.md` states for a compiled function | The oracle does not accept these yet |
 
 CI runs 12 seeds on each version. Most finds took dozens of programs, so run it for longer after a change to how backends are shared.
