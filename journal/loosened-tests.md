@@ -302,3 +302,5 @@ Testers (models) that had written none of the fixes compared each changed test w
 | `switchover_empties_a_prepared_row`, and two copies of upgrade cases | A failure gave no verdict, a last restore was dropped, and a wait was shorter | Restored |
 | `TestUpgradedProxyAnswersToItsSupervisor` | It waits until the new worker has the session, before it kills the keeper | Not reviewed. It had failed once under load, when both holders of a socket died |
 | `abandoned_write_overwrites_a_later_one` | `PAUSE` holds the write, in place of a full pool under JDBC | Not reviewed. It fails on 18bf6ada |
+| The drills in `test/faults` | A session that is ended for a refused `SET` does not count as dropped, up to the number of 57P03 and 53300 | Not reviewed. Looser, as the product is: `freeze-standbys` met it |
+| `query_has_two_statement_times` | It has lost three forms that read `now()` on both sides of a `COMMIT` | Not reviewed |

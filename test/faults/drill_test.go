@@ -60,8 +60,11 @@ func runDrill(t *testing.T, version int, args ...string) *report.Report {
 			t.Errorf("nothing put %s to the test", verdict.Promise)
 		}
 	}
-	if r.Dropped > 0 {
-		t.Errorf("%d sessions were dropped by a proxy that stayed up", r.Dropped)
+	if dropped := r.Dropped - r.DroppedForASet; dropped > 0 {
+		t.Errorf("%d sessions were dropped by a proxy that stayed up", dropped)
+	}
+	if r.DroppedForASet > r.Errors["57P03"]+r.Errors["53300"] {
+		t.Errorf("%d sessions were ended for a refused SET, with only the errors %v", r.DroppedForASet, r.Errors)
 	}
 	return r
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"holdfast/internal/tools/drill/check"
@@ -91,7 +92,7 @@ func (r *Report) measure(record *history.Record, op *history.Op, windows timelin
 	}
 	lostProxy := record.LostProxy(op)
 	for _, impact := range r.impacts(record, op.Done) {
-		if impact.count(op, failure.Code, lostProxy); op.Kind != history.Tally && inSparedZone(record, op) {
+		if impact.count(op, failure, lostProxy); op.Kind != history.Tally && inSparedZone(record, op) {
 			impact.OtherZonesWait = max(impact.OtherZonesWait, millis(op.Wait()))
 		}
 	}
@@ -125,8 +126,9 @@ func inSparedZone(record *history.Record, op *history.Op) bool {
 	})
 }
 
-func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
-	if i.countDrop(op, code, lostProxy); lostProxy {
+func (i *Impact) count(op *history.Op, failure history.Failure, lostProxy bool) {
+	code := failure.Code
+	if i.countDrop(op, failure, lostProxy); lostProxy {
 		return
 	}
 	if op.Kind != history.Tally {
@@ -143,16 +145,18 @@ func (i *Impact) count(op *history.Op, code string, lostProxy bool) {
 // lostState reports whether the session was ended for what it held, and not for the statement that met the error.
 func lostState(op *history.Op, code string) bool { return op.Dropped && op.Holds && code == "08006" }
 
-func (i *Impact) countDrop(op *history.Op, code string, lostProxy bool) {
+func (i *Impact) countDrop(op *history.Op, failure history.Failure, lostProxy bool) {
 	switch {
 	case op.Dropped && lostProxy:
 		i.DroppedWithProxy++
-	case lostState(op, code):
+	case lostState(op, failure.Code):
 		if i.DroppedWithState++; op.Listens {
 			i.DroppedListeners++
 		}
 	case op.Dropped:
-		i.Dropped++
+		if i.Dropped++; strings.Contains(failure.Message, "no server was free to change its settings") {
+			i.DroppedForASet++
+		}
 	}
 }
 

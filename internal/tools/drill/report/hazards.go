@@ -32,7 +32,7 @@ func (r *Report) measureHazard(record *history.Record, op *history.Op) {
 		h.Acknowledged++
 	}
 	for _, impact := range r.impacts(record, op.Done) {
-		impact.countDrop(op, record.Failures[op.ID].Code, record.LostProxy(op))
+		impact.countDrop(op, record.Failures[op.ID], record.LostProxy(op))
 	}
 }
 

@@ -57,6 +57,7 @@ func (r *Report) addTotals(shard *Report) {
 	r.DroppedWithProxy += shard.DroppedWithProxy
 	r.DroppedWithState += shard.DroppedWithState
 	r.DroppedListeners += shard.DroppedListeners
+	r.DroppedForASet += shard.DroppedForASet
 	r.Reads += shard.Reads
 	r.ReadsCounted = r.ReadsCounted || shard.ReadsCounted
 	r.ReplicaReads += shard.ReplicaReads

@@ -64,6 +64,8 @@ type Impact struct {
 	// DroppedWithState counts those that got 08006 for a session advisory lock, a held cursor or a LISTEN.
 	DroppedWithState int `json:"dropped_with_their_state"`
 	DroppedListeners int `json:"dropped_listeners"` // of those
+	// DroppedForASet counts those of Dropped that were ended because a SET of theirs had found no server in time.
+	DroppedForASet int `json:"dropped_for_a_set"`
 }
 
 // DroppedHolders is the rest of DroppedWithState.

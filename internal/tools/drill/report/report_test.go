@@ -125,6 +125,19 @@ func TestHoldersAndListenersAreCountedApart(t *testing.T) {
 	}
 }
 
+func TestASessionEndedForASetIsStillDropped(t *testing.T) {
+	record := outage()
+	for i, message := range []string{"session state was lost: no server was free to change its settings", "session state was lost: the setting x.y"} {
+		id := int64(9100 + i)
+		record.Ops = append(record.Ops, history.Op{ID: id, Alive: ms, Due: 3500 * ms, Sent: 3500 * ms, Done: 3501 * ms, Outcome: history.Refused, Dropped: true})
+		record.Failures[id] = history.Failure{Code: "08006", Message: message}
+	}
+	r := Build(record)
+	if merged := Merge([]*Report{r, r}); merged.Dropped != 4 || merged.DroppedForASet != 2 {
+		t.Errorf("merged %+v", merged.Impact)
+	}
+}
+
 func TestShardsMergeThroughFiles(t *testing.T) {
 	broken := outage()
 	broken.After.Pings = broken.After.Pings[1:]
