@@ -32,6 +32,8 @@ def steps(db):
         db.thaw(home)
 
         publisher.execute("INSERT INTO t VALUES (21)")
+        if not within(20, lambda: db.status().get("serving")):  # a cut at the moment of the change leaves neither region serving
+            db.hosts.power_on(*EAST)
         wait_for(lambda: db.answer("SELECT max(n) FROM t") == 21, "the subscription did not go on")
         assert (rows := db.answer("SELECT count(*) FROM t")) == 22, f"the cluster has {rows} of 22 published rows"
 

@@ -23,16 +23,28 @@ LIBRARY = r"""
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-struct state { char mark[8]; long long behind; int (*real)(clockid_t, struct timespec *); };
+struct state { char mark[8]; long long behind; };
 static const struct state state __attribute__((section(".rodata"))) = {"behind:"};
-extern const char __ehdr_start[] __attribute__((visibility("hidden")));
+
+/* The copy is shared by the proxy's processes and is not relocated, so it can call nothing in libc. */
+static int real(long clock, struct timespec *now) {
+#ifdef __x86_64__
+    long result = SYS_clock_gettime;
+    __asm__ volatile("syscall" : "+a"(result) : "D"(clock), "S"(now) : "rcx", "r11", "memory");
+#else
+    register long result __asm__("x0") = clock, to __asm__("x1") = (long)now, number __asm__("x8") = SYS_clock_gettime;
+    __asm__ volatile("svc 0" : "+r"(result) : "r"(to), "r"(number) : "memory");
+#endif
+    return result;
+}
 
 int __vdso_clock_gettime(clockid_t clock, struct timespec *now) {
     const volatile struct state *s = &state;
-    int result = s->real(clock, now);
+    int result = real(clock, now);
     long long nanoseconds = now->tv_sec * 1000000000LL + now->tv_nsec - (clock == CLOCK_MONOTONIC ? s->behind : 0);
     now->tv_sec = nanoseconds / 1000000000, now->tv_nsec = nanoseconds % 1000000000;
     return result;
@@ -42,7 +54,6 @@ int __kernel_clock_gettime(clockid_t, struct timespec *) __attribute__((alias("_
 __attribute__((constructor)) static void stand_in(int argc, char **argv, char **environment) {
     int file = open(getenv("LD_PRELOAD"), O_RDWR);
     char *copy = mmap(0, lseek(file, 0, SEEK_END), PROT_READ | PROT_WRITE | PROT_EXEC, MAP_SHARED, file, 0);
-    ((struct state *)(copy + ((const char *)&state - __ehdr_start)))->real = clock_gettime;
     while (*environment++) {}
     for (Elf64_auxv_t *entry = (Elf64_auxv_t *)environment; entry->a_type != AT_NULL; entry++)
         if (entry->a_type == AT_SYSINFO_EHDR) entry->a_un.a_val = (uintptr_t)copy;
