@@ -132,3 +132,15 @@ The failed run's logs were not kept, so that cause is inferred. The agent now as
 
 It passed on an idle machine in 36 minutes, of which the last stage took 18. That stage has grown by the cases and tests of regions, logins, generated values and reads within blocks.
 A run of a742a46c beside a load of 100 to 170 passed its first three stages, and was stopped in the last. That stage alone, on b9a77af0, found memory that the forecast kept uncharged, and a mutant that no longer applied.
+
+## Commit d38b1521
+
+An earlier run, of 996ebb41, stopped at the linter, for a file's format. This one passed its first four stages, and two cases then reached no verdict. Both had faults of their own.
+
+`stopped_clock_reads_stale` kept a pointer into libc in a file that the keeper and the worker both map, so the keeper always crashed, on 18bf6ada too.
+The case passed only because [a worker served without a keeper](bugs/worker-without-a-keeper.md). Its library now makes the system call itself, and it passed 20 of 20 runs beside load.
+
+`cut_move_loses_subscribed_rows` left neither region serving in 3 of 6 runs beside load. We take that for the cut at the moment of the change, which the manual states, since the home's agents followed the far winner when they woke.
+The case again powers the far region on after 20 s without a primary, and still wants every row. Such a run does not test the fix.
+
+`bulk_load_stalls_every_commit` and `failover_backlog_never_clears` did not show their bugs on the idle machine. Nothing was aimed at them, so they stay open.

@@ -304,3 +304,4 @@ Testers (models) that had written none of the fixes compared each changed test w
 | `abandoned_write_overwrites_a_later_one` | `PAUSE` holds the write, in place of a full pool under JDBC | Not reviewed. It fails on 18bf6ada |
 | The drills in `test/faults` | A session that is ended for a refused `SET` does not count as dropped, up to the number of 57P03 and 53300 | Not reviewed. Looser, as the product is: `freeze-standbys` met it |
 | `query_has_two_statement_times` | It has lost three forms that read `now()` on both sides of a `COMMIT` | Not reviewed |
+| `cut_move_loses_subscribed_rows`, `stopped_clock_reads_stale` | [Their set-up](ci-runs.md#commit-d38b1521) | Not reviewed |
